@@ -1,6 +1,7 @@
 """The load generator's client, against a loopback server that answers as each request's body says."""
 
 import asyncio
+import json
 import socket
 
 import numpy as np
@@ -13,7 +14,8 @@ from sheafmesh.testbed.cluster.request_pool import PoolLimits, RequestPool, enco
 from sheafmesh.testbed.deployment import Deployment
 from sheafmesh.testbed.scenario import parse_scenario
 
-HEADER = b'{"model_version": "7", "outputs": [{"shape": [1, 100000]}]}'
+OUTPUT = {"name": "beam", "datatype": "FP32", "shape": [1, 100_000], "parameters": {"binary_data_size": 400_000}}
+HEADER = json.dumps({"model_version": "7", "outputs": [OUTPUT]}).encode()
 
 
 async def answer_request(request):

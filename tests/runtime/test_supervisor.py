@@ -67,8 +67,8 @@ class SupervisedNode(NodeProcess):
         self.process = self.create_process()
         wait_until(self.client.get_status)
 
-    def create_process(self, script=SCRIPT, **options):
-        arguments = [sys.executable, "-c", script, pickle.dumps(self.config).hex()]
+    def create_process(self, script_prefix="", **options):
+        arguments = [sys.executable, "-c", script_prefix + SCRIPT, pickle.dumps(self.config).hex()]
         return subprocess.Popen(arguments, cwd=Path(__file__).parents[2], **options)
 
     def kill_process(self):
@@ -143,7 +143,7 @@ def test_killed_node_answers_before_its_next_trainer_has_started(tmp_path):
         node.kill_process()
         wait_until(lambda: all(map(has_ended, children)))
 
-        node.process = node.create_process(script=IDLE_TRAINER_SCRIPT + SCRIPT)
+        node.process = node.create_process(IDLE_TRAINER_SCRIPT)
         later_round, scores = wait_until(lambda: node.client.predict("beam", INPUTS))
 
         assert later_round >= round_number

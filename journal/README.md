@@ -72,6 +72,7 @@ Start with [the targets](targets.md) and [the run at full size](full-size.md).
 - [trunk-pushes](trunk-pushes.md): Admission by the budget's window, and finer sums.
 - [budget-admission](budget-admission.md): Larger entries within a relay's budget.
 - [busy-relays](busy-relays.md): Why sums were late in fleets of 100 nodes.
+- [trunk-budget](trunk-budget.md): What fills the budgets of a city's relays, and a profile of a node's CPU.
 - [flood-congestion](flood-congestion.md): Congestion in a new log's first rounds.
 - [deep-meshes](deep-meshes.md): The first changes for 12,000 nodes.
 - [faulty-nodes](faulty-nodes.md): Checks against nodes that miscompute.

@@ -8,7 +8,7 @@ The state of each target. Figures are simulated unless stated, and from a busy m
 | --- | --- | --- |
 | 12,000 nodes, 5M, arriving labels: 90% of the gap at round 30, and 70% in every group, on real processes | 91.8% and 79% on the fresh seed 2801, held through a partition and a power cut, with no violation; 139a2c3a closed about 25% ([full size](full-size.md#on-a-fresh-seed)) | Met. |
 | The daily city of 2,000 nodes: 90% at round 30, and 70% in every group | 76%, and 68 to 85%; one seed, before the [near cohort](near-cohort.md) | Not repeated since. |
-| 12,000 nodes, 0.1M, arriving labels: 90% at round 30 | 84%, and 68% in the worst group; real processes, seed 2802 ([full size](full-size.md#01m-parameters-again)) | Missed: the busiest relays' budgets limit the entries and the sums. |
+| 12,000 nodes, 0.1M, arriving labels: 90% at round 30 | 84%, and 68% in the worst group; real processes, seed 2802 ([full size](full-size.md#01m-parameters-again)) | Missed: the busiest relays' budgets limit the entries and the sums ([their bytes](trunk-budget.md)). |
 | 12,000 nodes with an archive: 15 rounds | 16, with 89.0% at round 15; real processes, seed 2803 ([full size](full-size.md#with-an-archive)) | Missed by one round. |
 | That without label-rich nodes, or with them in one area and with one task: 80% | 75%; 67% before the longer steps. Lockstep, one seed, and position's encoder hardly trains | Missed. |
 | `label-stream` by round 30; `district` and the real datasets no lower | In lockstep, `label-stream` and `district` gain 1.6 to 2 points. The recordings change by -0.7 to +3.0 points of top-1, on two or three seeds each. Rounds to the target were not measured | Not judged. |

@@ -22,19 +22,19 @@ The changes are simulated. Tuning used scenarios 1 to 3 and the camera of scenar
 
 | event | 2 | 4 | 6 | 16 | 32 | 64 | 128 | the experts add: mean, worst | suspected moves |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| none | 79.7 | 79.7 | 79.7 | 79.9 | 80.2 | 80.5 | 80.8 | 0.0, 0 | 0 of 6 |
-| declared rotation | 62.1 | 75.8 | 77.0 | 80.4 | 79.9 | 79.9 | 81.2 | 0.0, 0 | 0 |
-| declared, but none | 78.7 | 79.6 | 79.5 | 79.9 | 80.1 | 80.5 | 80.8 | 0.0, 0 | 0 |
-| declared unit, no factor | 75.7 | 77.4 | 79.8 | 79.9 | 79.4 | 80.0 | 80.8 | 0.0, 0 | 0 |
-| rotation | 13.1 | 13.2 | 13.5 | 55.1 | 72.9 | 77.1 | 77.0 | 27.5, 0 | 6 |
+| none | 79.7 | 79.8 | 79.7 | 80.0 | 80.3 | 80.4 | 80.8 | 0.0, 0 | 0 of 6 |
+| declared rotation | 66.7 | 76.1 | 76.5 | 80.7 | 80.7 | 80.2 | 81.1 | 0.0, 0 | 0 |
+| declared, but none | 79.3 | 79.8 | 79.4 | 80.0 | 80.3 | 80.4 | 80.8 | 0.0, 0 | 0 |
+| declared unit, no factor | 75.6 | 77.4 | 79.9 | 79.9 | 79.4 | 80.1 | 80.9 | 0.0, 0 | 0 |
+| rotation | 13.1 | 13.1 | 13.4 | 55.3 | 73.0 | 77.2 | 76.8 | 27.4, 0 | 6 |
 | the same before [the site's switch](#one-switch-for-the-whole-site) | 13.1 | 13.2 | 13.5 | 20.8 | 24.2 | 71.7 | 75.8 | 14.7, 0 | 6 |
-| obstacle | 54.1 | 54.2 | 54.1 | 55.5 | 67.1 | 77.4 | 80.9 | 7.3, 0 | 0 |
-| lane, 4 m away | 79.8 | 79.4 | 79.4 | 79.1 | 79.7 | 79.9 | 79.8 | -0.1, -3 | 0 |
-| crossing road | 79.7 | 79.2 | 78.9 | 78.9 | 77.4 | 75.5 | 68.7 | -0.8, -34 | 1 |
-| 16 random labels | 79.8 | 79.7 | 79.2 | 77.0 | 77.8 | 78.5 | 79.2 | 0.0, 0 | 0 |
-| 16 stuck labels | 79.9 | 79.6 | 79.3 | 77.5 | 78.4 | 78.6 | 79.6 | 0.0, 0 | 0 |
+| obstacle | 54.2 | 54.1 | 54.1 | 54.1 | 64.5 | 77.8 | 82.0 | 7.1, 0 | 0 |
+| lane, 4 m away | 79.8 | 79.4 | 79.5 | 79.1 | 79.9 | 80.0 | 80.0 | -0.1, -3 | 0 |
+| crossing road | 79.6 | 79.1 | 78.7 | 78.9 | 77.5 | 75.9 | 68.8 | -0.8, -35 | 1 |
+| 16 random labels | 79.8 | 79.5 | 79.1 | 76.9 | 77.8 | 78.4 | 79.1 | 0.0, 0 | 0 |
+| 16 stuck labels | 79.9 | 79.5 | 79.4 | 77.5 | 78.4 | 78.6 | 79.7 | 0.0, 0 | 0 |
 
-A run has recovered once it is within 5 points of the unchanged site. The median run takes 4 labels after a declared rotation. After an obstacle, the mean is there at 64 labels, but at least half of the runs need 128.
+A run has recovered once it is within 5 points of the unchanged site. The median run takes 4 labels after a declared rotation. After an obstacle it takes 64.
 After an undeclared rotation, at least half are still short at 128. The first road's loss beside a crossing road is mostly that of the heads.
 The means include steps of 2 to 6 labels, in which no expert starts; over 16 to 128 labels, the lane costs about 0.2 points and the road 1.4. Before the site's switch, each cost 1.2, and 16 and 27 at worst.
 
@@ -109,7 +109,7 @@ False switches reach 4.5, and true ones have a median of 7. So one anchor with a
 The size of the effect does not separate them: the search selects rows on which the earlier expert fails.
 
 **A wrong guess.** Under partial sweeps, experts answered for half of a stationary site. We blamed a new node's first sweeps, and ended the experts once under a fifth of their rows were outdated.
-That hid the symptom. The heads' selection of rows had taken each beam of a partial sweep for an output, and had cut old labels to one beam. That is fixed, and the rule is removed. The table of the held-out sites was measured with it; offline, it cost 0.5 points at 128 labels.
+That hid the symptom. The heads' selection of rows had taken each beam of a partial sweep for an output, and had cut old labels to one beam. That is fixed, and the rule is removed.
 
 ## Options for the declared estimate
 
@@ -132,15 +132,7 @@ The reference `central` uses this estimate for every move. On the six cases of `
 
 ## Reproductions that need a declared twin
 
-These scripts of earlier bugs rely on a removed inference, by their descriptions. The twin adds the command at the change. All five twins pass on real processes.
-
-| script | twin | its result |
-| --- | --- | --- |
-| `labels/two_outliers_rotate_all_labels.py` | `site antenna-moved` on `roof`, before its 24 labels | The neighbour keeps 100 points. |
-| `labels/full_sweeps_rotate_current_partial_sweeps.py` | `site antenna-moved` before the partial sweeps | 100 |
-| `labels/regression_unit_blocks_unit_change.py` | `site unit-changed CONFIG position` before the first row in kilometres | 100 |
-| `training/turn_not_corrected_on_recorded_drives.py` | `site antenna-moved` before the later drives | 94.7 |
-| `training/restored_samples_reverse_drift_correction.py` | `site antenna-moved` before the second file | 100 before and after the restoration |
+[The run of all reproductions](reproductions-0.6.0.md) lists them.
 
 ## Next
 

@@ -62,7 +62,7 @@ All are lockstep runs without a network. The shares use the 0.1M references, so 
 | What `enroll` accepts trains, serves and exports | 17 of 17 in the table test; 38 of 40 others at first, and packed sequences since ([architectures](architectures.md)) | Met, except for what an exported file cannot hold, such as a call of NumPy. |
 | Healthy nodes report no faulty hardware | No quarantine in 70 rounds on a real node ([the bug](bugs/healthy-node-quarantines-itself.md)) | Met. |
 | Static positions send no update | None in 459 sets of 2 to 40 positions; 50 to 70 positions gain at most 0.053 ([the rule](bugs/noisy-positions-count-as-distinct.md#the-rule-that-replaced-the-exemptions)) | Met, except in very mixed units. [A single scene with varying gain](bugs/lone-scene-counts-as-distinct.md) still counts as distinct. |
-| No attack gains over 0.1 in the mean | At most 0.072, and 0.080 on the worst seed, for 64 and 100 samples of camera, radar and position (seeds 101 to 103) | Met there; lidar and most other situations were not repeated. |
+| No attack gains over 0.1 in the mean | At most 0.080, and 0.084 on the worst seed, in all 28 cases of `benchmarks.reading_privacy` (seeds 101 to 103, [table](reproductions-0.6.0.md#privacy)) | Met. The unusual situations of `review` were not repeated. |
 | Only the node's user and root reach its samples; process 1; threads by the quota | Tests in real user and PID namespaces. The quota is tested without a real cgroup ([hosts](ordinary-hosts.md#process-1)) | Met. |
 
 ## A node's limits
@@ -84,15 +84,15 @@ All are lockstep runs without a network. The shares use the 0.1M references, so 
 
 | target | measured | verdict |
 | --- | --- | --- |
-| A declared rotation recovers in 6 labels | 4 in the median run; 77.1 of 79.7 points at 6. Two real sites that were not tuned on, three seeds each, labels in random order ([site changes](site-changes.md)) | Met. |
-| An undeclared rotation recovers in 64 | 72.9 of 80.2 at 32, and 77.1 of 80.5 at 64, from 24.2 and 71.7 | Met on average. At least half of the runs stay over 5 points short until it is declared. |
-| An obstacle recovers in 64 | 77.3 of 80.4 on average, but at least half of the runs need 128 to be within 5 points | Met only on average. |
-| A new lane or road costs at most 3 more than no correction | 0.1 and 0.8 on average; 3 and 34 at worst | Met. |
-| An unchanged site loses under 0.5 | 0.0 | Met. |
+| A declared rotation recovers in 6 labels | 4 in the median run; 76.5 of 79.7 points at 6. Two real sites that were not tuned on, three seeds each, labels in random order ([site changes](site-changes.md)) | Met. |
+| An undeclared rotation recovers in 64 | 73.0 of 80.3 at 32, and 77.2 of 80.4 at 64, from 24.2 and 71.7 | Met on average. At least half of the runs stay over 5 points short until it is declared. |
+| An obstacle recovers in 64 | 77.8 of 80.4 on average, and 64 in the median run | Met. |
+| A new lane or road costs at most 3 more than no correction | 0.1 and 0.8 on average; 3 and 35 at worst | Met. |
+| An unchanged site loses under 0.5 | 0.0 on the real sites. An audit's stationary site lost 4 points to a false expert; since the fix, none of 500 offline estimates is false | Met. |
 | `drift.toml` both ways | At round 200, seed 0: 74.9 points declared, 42.8 undeclared, and 65.9 with 0.5.1 | Run. Declared, it closes 99% of the gap. Undeclared, with 5 labels a node, it loses 23 points against 0.5.1 and misses its expectation. |
 | Labels are stored by class id, and no change of configuration rewrites one | 42 cases of earlier bugs and random steps agree with a model; the five known issues are gone. On 300 random histories of 0.5.1 that were not tuned on, every store trains the same classes ([class ids](class-ids.md)) | Met. It saved about 220 lines, not 600. |
 | No code only for old programs and mixed fleets; old nodes misread no manifest | Four real nodes of 0.5.1 upgraded in two areas without a loss, and refused the new manifest | Met, except for three small parts that [the entry](class-ids.md#code-for-old-programs-and-mixed-fleets) names. |
-| Sample keys without content | A model agrees on 110 seeds, and the stores of all six releases take their grown files. `ingest` is 3 to 5 times as fast for small rows ([sample keys](sample-keys.md)) | Met, except for unnamed arrays and the samples from before 0.5.0. Two reproductions need their twins to lose no row. |
+| Sample keys without content | A model agrees on 110 seeds, and the stores of all six releases take their grown files. `ingest` is 3 to 5 times as fast for small rows ([sample keys](sample-keys.md)) | Met, except for unnamed arrays, an overwritten path, a backup under other keys and the samples from before 0.5.0. Two reproductions need their twins to lose no row. |
 
 ## The planner and ONNX
 

@@ -17,7 +17,7 @@ from tests.suite.forked_fixtures import list_forked_fixtures
 
 DURATIONS_PATH = Path(__file__).with_name("durations.json")
 MAX_UNIT_SECONDS = 30
-MAX_FORKED_UNIT_SECONDS = 150
+MAX_FORKED_UNIT_SECONDS = 200
 MIN_STORED_SECONDS = 1
 # The estimates for a function that is not stored, and for one in a file that is not.
 SHORT_TEST_SECONDS, NEW_TEST_SECONDS = 0.1, 10

@@ -74,5 +74,5 @@ Manifests are now signed under another prefix, which 0.5.1 refuses. Signatures u
 - A design review had expected a net saving of 600 lines for classes and 400 for old programs. Classes saved about 220, since the migration takes 320. The deletions for old programs outside the storage saved about as much as the new manifest format added.
 - A node that misses the last renaming of 0.5.1 and is then upgraded keeps the earlier name as the id. Its labels of that class stop training until `class_ids` lists it, or train as another class if that name was reused. The changelog has the step.
 - A store from before 0.5.0 that has never committed a model records no classes, so its labels get those of the node's configuration at the upgrade.
-- An export during a merge has one column for the merged class, so only a backup keeps its parts apart. A relabelling from one part to the other changes nothing.
+- An export during a merge has one column for the merged class, so only a backup keeps its parts apart.
 - Only the node's log and `samples list` show unlisted labels. The status and the fleet's summary could count them.

@@ -2,7 +2,6 @@
 
 import io
 import json
-import re
 import shutil
 from contextlib import nullcontext
 
@@ -46,9 +45,10 @@ def test_ingest_refuses_an_ambiguous_file_whole_and_names_the_option(config, tmp
             ("log", range(15, 40), "", "--first-row-index"),
             ("log", range(15, 40), "--first-row-index 14", "has or had other readings"),
             ("log", range(15, 40), "--first-row-index 15", "Stored 10 "),
-            ("log", range(100, 109), "", "pass --source NAME"),
+            ("log", [*range(100, 109), 3], "", "pass --source NAME"),
             ("log", range(100, 109), "--source sunday", "Stored 9 "),
             ("log", range(100, 109), "--source sunday", "9 were already there"),
+            ("log", range(600, 604), "", "Stored 4 "),
             ("renamed", range(100, 110), "", "if the file is that recording"),
             ("earlier", range(500, 505), "--skip-rows 3", "Stored 2 "),
             ("earlier", range(500, 506), "", "Stored 1 "),
@@ -109,10 +109,10 @@ def test_clients_and_requests_follow_the_same_rules(config):
 
 
 @pytest.mark.parametrize("is_running", [False, True])
-def test_further_npy_file_extends_the_samples_of_the_source_that_the_refusal_names(tmp_path, monkeypatch, is_running):
-    def ingest_files(*names, options=()):
+def test_further_npy_file_extends_the_samples_of_its_source(tmp_path, monkeypatch, is_running):
+    def ingest_files(*names):
         paths = [f"{tmp_path}/{name}.npy" for name in names]
-        return CliRunner().invoke(app, ["ingest", "node.toml", *paths, *options]).output
+        return CliRunner().invoke(app, ["ingest", "node.toml", *paths]).output
 
     config = build_config(tmp_path, sensors=("position",))
     monkeypatch.setattr(ingest, "load_node_config", lambda _: config)
@@ -121,9 +121,8 @@ def test_further_npy_file_extends_the_samples_of_the_source_that_the_refusal_nam
 
     with NodeProcess(config) if is_running else nullcontext():
         assert "Stored 10 " in ingest_files("position", "blockage")
-        options = re.findall(r"--source=\w+", ingest_files("position", "blockage", "beam"))
-        assert "10 stored samples gained" in ingest_files("position", "blockage", "beam", options=options)
-        assert "10 were already there" in ingest_files("position", "blockage", "beam", options=options)
+        assert "10 stored samples gained" in ingest_files("position", "blockage", "beam")
+        assert "10 were already there" in ingest_files("position", "blockage", "beam")
 
 
 def test_client_of_release_0_4_0_is_refused_before_it_sends_rows(config):

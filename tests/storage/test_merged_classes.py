@@ -17,10 +17,16 @@ from sheafmesh.runtime.http.feedback import _convert_feedback
 from sheafmesh.runtime.ingestion import open_node
 from sheafmesh.runtime.samples.batches import decode_samples, encode_export, validate_samples
 from sheafmesh.storage.types import SampleBatch, SampleSelection
-from tests.runtime.support import NodeProcess
-from tests.storage.test_repeated_ingest import build_class_config
+from tests.runtime.support import NodeProcess, build_config
+from tests.storage import test_repeated_ingest
 
 CLASSES = ["car", "bus", "van"]
+
+
+def build_class_config(directory, classes):
+    """It has a free address, at which no other test's node answers."""
+    fleet = test_repeated_ingest.build_class_config(directory, classes).fleet
+    return build_config(directory, fleet=fleet, tasks=("kind",))
 
 
 def merge_classes(config, name="large"):
@@ -41,17 +47,19 @@ def build_arrays(labels):
 
 @pytest.mark.parametrize("is_running", [False, True], ids=["stopped", "running"])
 def test_commands_keep_the_named_class(tmp_path, monkeypatch, is_running):
-    merged_config = merge_classes(config := build_class_config(tmp_path / "data", CLASSES))
+    merged_config = merge_classes(config := build_class_config(tmp_path, CLASSES))
     for module in (samples_commands, ingest_command):
         monkeypatch.setattr(module, "load_node_config", lambda _: merged_config)
-    rows = [f"{index},{index},0,{name}\n" for index, name in enumerate(["car", " Van", "bus", "large", "1", "car"])]
+    rows = [
+        f"{index},{index},0,{name}\n" for index, name in enumerate(["car", " Van", "bus", "large", "1", "car", "bus"])
+    ]
     (path := tmp_path / "log.csv").write_text("id,position_0,position_1,kind\n" + "".join(rows))
 
     with NodeProcess(merged_config) if is_running else nullcontext():
-        for arguments in (f"ingest node.toml {path}", "samples relabel node.toml --id=5 --label=kind=van"):
+        for arguments in (f"ingest node.toml {path}", "samples relabel node.toml --id=5 --id=2 --label=kind=van"):
             assert CliRunner().invoke(app, arguments).exit_code == 0
 
-    assert list_trained_classes(config) == "car van bus - - van"
+    assert list_trained_classes(config) == "car van van - - van bus"
 
 
 def test_name_of_the_merged_class_stands_for_all_its_parts(tmp_path):

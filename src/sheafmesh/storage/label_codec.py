@@ -115,6 +115,10 @@ class LabelCodec:
         vector = self.columns[task].expand_label(first)
         return vector is not None and vector == self.columns[task].expand_label(second)
 
+    def is_part_label(self, task: str, label: StoredLabel | None) -> bool:
+        """Return whether a result of `encode_labels` names one part of a merged class."""
+        return isinstance(label, ClassLabel) and not set(label.ids) <= set(self.columns[task].first_ids)
+
     def expand_labels(self, sample: StoredSample) -> StoredSample:
         """Return a decoded `sample` with each label as a vector of the configured classes.
 

@@ -75,6 +75,15 @@ def select_changed_labels(
     }
 
 
+def select_corrected_labels(
+    sample: StoredSample, labels: Mapping[str, StoredLabel | None], codec: LabelCodec
+) -> dict[str, StoredLabel | None]:
+    """Return `select_changed_labels`, and the labels that name another part of the sample's merged class."""
+    parts = {task: label for task, label in labels.items() if codec.is_part_label(task, label)}
+    other_parts = {task: label for task, label in parts.items() if label != sample.labels.get(task)}
+    return select_changed_labels(sample, labels, codec) | other_parts
+
+
 def resize_beam_index(label: StoredLabel, size: int) -> StoredArray | None:
     """Return a label that is one beam's index for `size` beams, or None for any other label."""
     if not isinstance(label, StoredArray):
@@ -133,7 +142,7 @@ class SampleWriter:
             raise UnknownSampleError(sample_id)
         old_value = schema.load_sample_row(self._connection, history.sequence)[1]
         sample = self._codec.decode_sample(old_value)
-        if not (labels := select_changed_labels(sample, labels, self._codec)):
+        if not (labels := select_corrected_labels(sample, labels, self._codec)):
             return False
         self._add_spellings(history, sample_id)
         self._add_rounded_inputs(history, old_value)

@@ -25,7 +25,7 @@ from sheafmesh.storage.sample_encoding import StoredLabel
 from sheafmesh.storage.sample_history import HistoryTable
 from sheafmesh.storage.sample_ids import format_source_id
 from sheafmesh.storage.sample_inserter import Outcome, SampleInserter
-from sheafmesh.storage.sample_writer import SampleWriter, replace_labels, select_changed_labels
+from sheafmesh.storage.sample_writer import SampleWriter, replace_labels, select_corrected_labels
 from sheafmesh.storage.sources import SampleKeys, Source
 from sheafmesh.storage.types import NO_LABEL_IDS, Commit, FloatArray, LabelIds, SampleBatch, SampleSelection
 
@@ -240,7 +240,7 @@ class Store(StoreReader):
             for sample_id, row in zip(resolved_ids, self._iterate_label_rows(labels, label_ids), strict=True):
                 value = schema.load_sample_row(self._connection, self._find_rowid(sample_id))[1]
                 sample = self._label_codec.decode_sample(value)
-                changed_labels = select_changed_labels(sample, row, self._label_codec)
+                changed_labels = select_corrected_labels(sample, row, self._label_codec)
                 added_bytes += len(msgspec.msgpack.encode(replace_labels(sample, changed_labels))) - len(value)
         return added_bytes
 

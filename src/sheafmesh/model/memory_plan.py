@@ -69,18 +69,19 @@ def plan_memory(config: NodeConfig) -> MemoryPlan:
     chunk_bytes = max(CHUNK_SHARE * (limit_bytes - required_bytes), MIN_CHUNK_BYTES) if row_bytes else math.inf
     pass_bytes = estimate_pass_bytes(chunk_bytes := min(chunk_bytes, LIMITS.chunk_activation_bytes))
     spare_bytes = limit_bytes - fixed_bytes - PASS_COPY_COUNT * pass_bytes
-    module_bytes = sum(item.initial_weights.nbytes for item in modules)
-    concurrent_bytes = CONCURRENT_COPY_COUNT * module_bytes + CONCURRENT_PASS_COUNT * pass_bytes
-    has_exclusive_passes = bool(modules) and spare_bytes < 2 * concurrent_bytes  # The rest keeps at least half.
-    spare_bytes -= 0 if has_exclusive_passes else concurrent_bytes
     # One frozen model is not refused to other encoders, since a rollout or a lost fork would lower their score.
     is_pretrained = max(prototypes.values(), key=lambda item: len(item.initial_weights)).is_fine_tuned
     slot_bytes, local_bytes = FROZEN_COPY_COUNT * weight_bytes, LOCAL_COPY_COUNT * weight_bytes
-    slot_count = int(min(max(spare_bytes // slot_bytes, not is_pretrained), MAX_SLOT_COUNT))
+    # The other options take at most half of what remains, so that a higher limit does not shrink the buffer by much.
+    slot_count = int(spare_bytes // (2 * slot_bytes) if is_pretrained else max(spare_bytes // slot_bytes, 1))
+    slot_count = min(max(slot_count, 0), MAX_SLOT_COUNT)
     spare_bytes -= slot_count * slot_bytes
+    module_bytes = sum(item.initial_weights.nbytes for item in modules)
+    concurrent_bytes = CONCURRENT_COPY_COUNT * module_bytes + CONCURRENT_PASS_COUNT * pass_bytes
+    has_exclusive_passes = bool(modules) and spare_bytes < 2 * concurrent_bytes
+    spare_bytes -= 0 if has_exclusive_passes else concurrent_bytes
     allows_idle_local = spare_bytes >= 2 * local_bytes
-    allows_local_steps = spare_bytes >= local_bytes or not is_pretrained
-    spare_bytes -= local_bytes * (allows_idle_local or (is_pretrained and allows_local_steps))
+    spare_bytes -= local_bytes * allows_idle_local
     data_bytes = MIN_DATA_BYTES + max(spare_bytes, 0)
     has_large_rows = any(math.prod(config.get_input_shape(sensor)) >= MIN_ROW_BYTES for sensor in config.sensors)
     return MemoryPlan(
@@ -92,7 +93,7 @@ def plan_memory(config: NodeConfig) -> MemoryPlan:
         cache_bytes=CACHE_SHARE * data_bytes / len(config.sensors),
         slot_count=slot_count,
         allows_idle_local=allows_idle_local,
-        allows_local_steps=allows_local_steps,
+        allows_local_steps=allows_idle_local or not is_pretrained,
         has_exclusive_passes=has_exclusive_passes,
     )
 

@@ -156,6 +156,7 @@ Start with [the targets](targets.md) and [the run at full size](full-size.md).
 - [node-cpu](node-cpu.md): A node's CPU time with 5M parameters.
 - [busy-node](busy-node.md): A node under heavy requests and labels.
 - [memory](memory.md): Memory with a large encoder, and the one limit.
+- [factored-replicas](factored-replicas.md): Low-rank replicas and snapshots of a pretrained encoder.
 - [ordinary-hosts](ordinary-hosts.md): Containers, systemd and ordinary networks.
 
 ## Operating a fleet

@@ -21,6 +21,6 @@ differed by 40%. We guessed that rounding errors grow in the steps. In fact the 
 
 ## Results
 
-It has not run on a real GPU yet: none was available, also in two attempts during the work on 0.6.0. `tests/model/test_device.py` and `benchmarks/device_training.py` are ready for one.
+It has not run on a real GPU yet: none was available, also in repeated attempts over two hours and on two earlier days. `tests/model/test_device.py` and `benchmarks/device_training.py` are ready for one.
 The benchmark has run with two CPU nodes at 32 px. `compute.thread_count` has not been timed.
 `cpu:0` cannot show a tensor that was left on the wrong device.

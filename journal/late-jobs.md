@@ -55,7 +55,19 @@ A node now skips it if a whole pass through user code, at its best measured spee
 - With 800 frames on one core, a holder of ResNet-18 then went 1.5 rounds without a commit, in place of 9 to 10 (a copy of `backbone_holder_stops_committing`, 14 rounds, one run).
   With 300 frames it also trained `local` and compared a frozen model. Those passes are not spread, and the gap was 6 rounds.
 
+## The other models
+
+If a whole pass takes over 0.3 rounds, `local` and each frozen model get a tenth of a round for their steps and as much for their passes, and defer their fits like the shared model.
+They start from a copy of the last fit's embeddings, so freezing a model takes no pass. A reloaded node gets that copy from its predecessor.
+
+| real nodes with ResNet-18, one run each | before | now |
+| --- | --- | --- |
+| Rounds without a commit once `local` trains | 3 of 11, with 120 frames and a frozen model | none of 14, with 300 frames; no model was frozen |
+| A deletion just before a reload, with 253 frames | not measured | No request failed. The first commit came 18 s after the reload, so one round had none. |
+
+The refit after that reload has the limit of any refit after a deletion: its pass ends with the round, and the fit follows. So it misses the target of one round.
+
 ## Next steps
 
 - Rows that arrive in a round without a fit get no novelty weight.
-- Spread the passes after a start and a lost fork, and those of `local` and of frozen models, over rounds too.
+- Spread the passes after a start and a lost fork over rounds too. Stored embeddings would save the first.

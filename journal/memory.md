@@ -2,68 +2,76 @@
 
 ## Problem
 
-A node with a CNN of 4.9M parameters may use 1 GiB. A lone one peaked at 917 MiB of PSS in its first 8 rounds. With a peer, it reached 1,090 by round 20.
+A node may use 1 GiB. Two rounds of small changes took a lone node with ResNet-18 from 1,379 to 1,199 MiB of PSS, and a stream of 100 frames a second to 1,214 MiB while it stored only 11.
+With a peer, that node reached **2,169 MiB** by round 20, because it also trained `local` and froze a model.
 
-The sum of the three processes' RSS is about 220 MiB above their PSS. It counts the pages that they share up to three times, and PSS divides the libraries'
-pages among all processes of the machine. A node alone on its machine lies between the two.
+Figures are the anonymous and shared memory of the three processes, which a kernel cannot reclaim. Mapped libraries add 130 MiB. Each is one run on a busy virtual AMD EPYC, with rounds of 10 s and frames of 224 x 224.
 
 ## Where it went
 
-The trainer's heap was 867 MiB, of which 460 to 680 were in use. A weight vector has 19 MiB. The log, the steps and the error feedback hold about ten, and each
-thread's copy of the module another. Imports take 281 MiB.
+A weight vector of ResNet-18 has 43 MiB. `memray` attributed the peak, and `mallinfo2` gave the free heap.
 
-## Options
-
-`benchmarks/node_resources.py --cnn --round-seconds 10 --rounds 20`: two real nodes, one run each on a busy machine. The first two ran under `tracemalloc`.
-
-| change | peak MiB by round 16: summed RSS | PSS | the trainer's RSS |
+| part, in MiB | before | the least that the work needs | now |
 | --- | --- | --- | --- |
-| before | 1,290 | 1,071 | 1,130 |
-| Blocks of 16 MiB or more are mapped, not 32 | 1,244 | 1,025 | 1,089 |
-| and a chunked pass on the CPU does not import TorchDynamo, and the momentum changes in place | 1,176 | 958 | 1,023 |
+| Imports, supervisor and server | 250 | 250 | 250 |
+| Pretrained weights | 84 | 43 | 43 |
+| The log | 300, and 130 more during an entry | 43 to train from, and 43 to 86 to serve and to fit | 100 to 190 |
+| Steps and error feedback | 430 | 130 | 130 |
+| Modules' parameters | 215 | 86 | 86 |
+| Records and weights of `local` and a frozen model | 260 | 0 | 0 |
+| Activations | 100 to 200 | 50 | 100 |
+| Free heap | 300 to 670 | 0 | not measured |
 
-The last run reached 1,208, 990 and 1,054 by round 20, so it had not levelled off. Release 0.4.0 was not measured with this benchmark.
+The last two columns are counted from the code.
 
-- Calling PyTorch's `checkpoint` without its decorator gained nothing, since its hooks import TorchDynamo too.
-- Smaller chunks were not tried. They change the statistics of batch normalisation.
+## Changes
 
-## A fast stream of frames
+| change | its gain |
+| --- | --- |
+| [The log's state is low-rank](factored-replicas.md). | 4 vectors, and 6 during a job, by count |
+| A module's parameters and its gradient are one mapping each. An idle thread gives the pages back. | 2 vectors by count, and no block of that size in the heap |
+| Under a tight limit, the job and the steps take turns at the chunks of a pass. Momentum and residual have half precision. | 3 vectors and one pass, by count |
+| Under a tight limit, a pretrained encoder has no frozen model and no `local`. | Without a limit, `local` took the node from 990 to 1,360 MiB. |
+| All of these | 2,169 to 1,024 MiB, under `memray` |
+| glibc's thread cache is off, and a vote's weights are computed on demand. | To 875, without `memray` |
+| The input stage runs on a few frames at a time. | 957 to 778 at 75 frames a second; the first under `memray`, and with a quarter more buffer |
+| Each frame has its own pages, which all arrays of the buffer map. | 1,325 to 1,076 at 10 frames a second, without a limit, under `memray` |
+| Passes and steps on large frames are bounded by their inputs. A step has 32 such frames in place of 48. | 1,025 to 953 in `frame_stream_exceeds_node_memory` |
 
-At 95 frames of 224 px a second, a node in one process peaked at 2,195 MiB of RSS. A job kept its new batches after the buffer had copied them.
-With those freed, it peaked at 1,561 at 100 frames a second (one run each). The old buffer, the new one and the pending samples remain.
+### The free heap
 
-## Fine-tuning ResNet-18
+We took it for the usual fragmentation. But PyTorch asks for aligned blocks, and glibc 2.36 puts their small remainders in the thread cache. A freed tensor then merges with nothing, and is too small for the next aligned request of its own size.
+One step of ResNet-18, in chunks of two rows:
 
-One real node with 49 frames of 224 x 224 on two cores of a busy machine, for 16 rounds of 10 s; one run each. A weight vector has 45 MB. Other processes shared its libraries, which lowers its PSS.
-
-| change | peak PSS, MiB | MB written in rounds 7 to 16 |
+| allocator | peak above the weights, MiB | step, s |
 | --- | --- | --- |
-| before, with [deferred fits](late-jobs.md) | 1,379 | not measured |
-| Anchors are the prototype's tensors, the initial vector's zeros are never written, idle threads hold no outdated vector, and the compiler loads no module that it refuses | 1,291 | 544 |
-| and no fit is deferred | 1,199 | 22 |
+| Blocks of 16 MiB or more are mapped | 168 to 183 | 1.5 to 1.8 |
+| Those of 4 MiB; of 1 MiB | 117; 98 | 2.2; 2.3 |
+| The same with huge pages | 121; 104 | 2.0; 2.3 |
+| Chunks of one row | 159 | 2.0 |
+| No fast bins | 173 | 1.7 |
+| **No fast bins and no thread cache** | 91 to 92 | 1.6 to 2.1 |
 
-That misses 1 GiB. By our count from the code, the peak holds about 18 vectors: five for a local step, six while an entry is applied, five for a delta, its verification and its error feedback, and two modules.
-Applying a round's entry in place, and accumulating gradients in the flat vector, are the next steps. With 800 frames, the trainer's RSS was 1.2 to 1.5 GiB.
+Only a new program reads that setting, so a node with images runs its command line again. Small readings keep the cache; its gain for them was not measured.
+Earlier, calling `malloc_trim` after each job and a buffer of a third of the size had gained nothing.
 
-## One limit
+## Results
 
-`model/memory_plan.py` derives every size from one limit, which defaults to the cgroup's or the machine's. Its copy counts come from the figures above and from reading the code. A node that fine-tunes ResNet-18 under 1 GiB is now refused at its start.
+| node under a limit of 1,024 MiB | peak MiB |
+| --- | --- |
+| ResNet-18 with a peer and single requests, 24 rounds, with the activation delay from the start | 851 |
+| The same for 62 rounds without that delay, and with two requests of 96 frames (`benchmarks.backbone_node`) | 984 |
+| The first of these, during a published change and the reload | 1,197 |
+| The built-in CNN at about 75 frames a second, which was all that one client sent | 778 |
 
-`benchmarks.node_limits --cases frames`, seed 11, one run each. The neighbour shared the two cores. The figures include about 130 MiB of mapped libraries, which a cgroup can reclaim.
+The benchmark's node committed in every round. One frame took 66 ms at the median, against 52 for a plain pass between the requests: 1.27 passes, with HTTP.
+Its score on 96 test frames went from 91.7 to 87.5 points, which is four frames. No run compared that with the earlier code.
 
-| limit | MiB at 10 and 100 frames a second | frames stored a second, of 100 |
-| --- | --- | --- |
-| None, at an earlier commit | 1,030; 1,254 | 68 |
-| 1,024 MiB, with the default passes of 96 MB | 1,064; 1,327 | 13 to 25 |
-| The same with passes of 32 MB | 929; 1,135 | 13 to 25 |
-| 1,024 MiB, with the passes that the plan chooses | 1,029; 1,214 | 11 |
-
-**The limit is not met, and it costs most of the rate.** We expected the samples to dominate. But a buffer of a third of the size gained nothing, and only shorter passes did, so the peak is in the activations and the heap that they fragment.
-The rate falls because a request waits once a round's samples fill their tenth. No run had an enforced cgroup limit, or lasted an hour.
+`model/memory_plan.py` derives every size from the one limit. Its copy counts come from these figures and from the code. It requires 935 MiB for ResNet-18, and leaves a buffer of 253 frames at 1 GiB.
 
 ## Open
 
-The summed RSS misses 1 GiB. Each thread copies the weights of a user's module, since that may write to them; sharing those is the next step.
-
-- A frozen model and an idle `local` keep the buffer's arrays of their last fit, which was 47 MiB for each of two slots. At 10 labels a second, the trainer's RSS grew from 550 to 1,030 MiB in 20 rounds, and to 1,350 by round 47.
-- Samples that the buffer would drop anyway need not wait in memory for their round. The store could then accept them at any rate.
+- **A reload exceeds the limit.** The manifest's check builds the encoder again, and the stopped node's vectors live until its successor has started.
+- No run of these had an enforced limit.
+- The buffer could map its frames from the store's file, and would then cost no memory that the kernel cannot reclaim.
+- A frozen model holds its weights four times: as an array, in a module, and twice as a record.

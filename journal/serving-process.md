@@ -56,9 +56,23 @@ all of Triton's answers failed the check. [The server's throughput](serving-thro
 A lone node with a ResNet-10 of 4.9M parameters, 600 synthetic frames and about 10 requests/s peaked at 917 MiB of PSS in its first 8 rounds. The RSS was 955 for the trainer,
 86 for the server and 71 for the supervisor, whose sum of 1,113 counts shared pages repeatedly. Peers and earlier models add to that, so 1 GiB is not shown for a fleet.
 
+## A kill of the supervisor
+
+That kill ends all three processes, and answers stopped for the 11 s that a new trainer takes.
+
+| option | verdict |
+| --- | --- |
+| The server outlives the supervisor | systemd and containers kill it too, and a killed node would keep its port. |
+| A further parent process | It only moves the problem. |
+| The model in the data directory | It adds a megabyte or more to each round's writes, and a further file to each erasure. |
+| **A copy of the last publication in `/dev/shm`** | The first answer came after 0.6 to 1.1 s. The objection in the first table is met by an expiry, and by each command that opens the store for writing. |
+
+The first version accepted the file beside any store of at least its round, for 10 rounds. A run with `--single-process` in between then made the round go back, and an outdated disk answered at once.
+The store must now have exactly the round that the file names, and the file expires after 2 rounds and 5 s.
+
 ## Open
 
-- Requests that need PyTorch wait for a restarting trainer, so they miss the gap of 0.5 s. So does a kill of the supervisor.
+- Requests that need PyTorch wait for a restarting trainer, so they miss the gap of 0.5 s. With ResNet-18, the first answer after a kill of the supervisor took 8.4 s.
 - A killed server loses the request ids, and the calibration of beam sets.
 - No test covers the rows that go to the trainer's reservoir, a write that a reload interrupts, or a certificate's renewal for gRPC. gRPC's latency was not measured.
 - A row without any usable reading can get another prior from the general program than from PyTorch, if a member of the mixture lacks one of the node's sensors.

@@ -69,14 +69,16 @@ All are lockstep runs without a network. The shares use the 0.1M references, so 
 
 | target | measured | verdict |
 | --- | --- | --- |
-| Fine-tuning ResNet-18 within 1 GiB | A peak PSS of 1,199 MiB in 16 rounds; one real node ([memory](memory.md#fine-tuning-resnet-18)) | Missed. Such a node is now refused at its start. |
-| Its longest time without a commit is 1 round | 1.5 rounds with 800 frames on one core, from 9.6; 6 beside `local` and a frozen model; one run each ([late jobs](late-jobs.md#cost)) | Missed. |
+| Fine-tuning ResNet-18 within 1 GiB | 851 and 984 MiB that the kernel cannot reclaim, from 2,169, and 130 of libraries; 1,197 during a reload. A real node with a peer, one run each ([memory](memory.md#results)) | Met between reloads, with a buffer of 253 frames. |
+| Its p50 for one frame is 1.2 plain passes | 66 ms against 52, or 1.27, on busy cores | Missed. |
+| Its longest time without a commit is 1 round | Every round had a commit, in 62 rounds and in 14 beside `local`. Two commits were up to 1.6 rounds apart. A frozen model ran only in tests ([late jobs](late-jobs.md#the-other-models)) | Met in round numbers, except after a start or a reload. |
+| A reload after a deletion refits within one round | 1.8 rounds with ResNet-18, and no request failed; one run | Missed. |
 | 1,000 labels of feedback a second, with no late round | 821 to 1,000 on 128 connections, and about 670 on 32, from 60; the client shared the two cores ([node limits](node-limits.md)) | Met in one of two runs with 128 connections; missed with 32. |
 | A round's job does not grow with the label rate | 4.5 to 5.5 s of CPU at 1,000 a second, from 10; about 3.4 at 10 | Missed. |
 | 5,000 `advise_beams` a second at a p99 of 5 ms | 4,577 to 5,000, from 1,030; a p99 of 29 ms at best, on those shared cores | The rate is met in one of two runs; the p99 is missed. |
 | 8 GB a day at 10 labels a second | 61 to 64, from 69; holding the kernel centres gained nothing on a real node ([writes](node-writes.md#a-real-node)) | Missed. |
 | 1 GiB at 10 and 100 frames a second | 1,029 and 1,214 MiB under that limit, with 11 of the 100 frames stored ([memory](memory.md#one-limit)) | Missed. |
-| A wiped node with ResNet-18 answers within 20 rounds | Not after 41, in which its snapshot took 80% of its peer's budget. One run. Serving its pretrained encoder earlier was built and undone: it did not help there, and an empty disk must catch up before it answers | Missed. |
+| A wiped node with ResNet-18 answers within 20 rounds | 14, from over 41; one run ([factored replicas](factored-replicas.md)) | Met for new logs. |
 | A node's round in the large city takes 0.3 CPU seconds | 0.37, from 0.69; 54 real processes, 80 rounds, seed 5 ([CPU time](node-cpu.md)) | Missed. |
 | Answers 2 s after a kill of the supervisor | 11 s | Missed; not started. |
 

@@ -63,8 +63,11 @@ Earlier, calling `malloc_trim` after each job and a buffer of a third of the siz
 | The same for 62 rounds without that delay, and with two requests of 96 frames (`benchmarks.backbone_node`) | 984 |
 | The first of these, during a published change and the reload | 1,197 |
 | The built-in CNN at about 75 frames a second, which was all that one client sent | 778 |
+| Advice and feedback for 10 and for 100 frames a second (`benchmarks.node_limits --cases frames`), with the libraries | 677; 1,019 |
 
-The benchmark's node committed in every round. One frame took 66 ms at the median, against 52 for a plain pass between the requests: 1.27 passes, with HTTP.
+The last run stored only 53 of the 100 frames, with the client and the neighbour on one core. We did not find out whether the CPU or the limit on waiting samples bound it.
+
+The backbone benchmark's node committed in every round. One frame took 66 ms at the median, against 52 for a plain pass between the requests: 1.27 passes, with HTTP.
 Its score on 96 test frames went from 91.7 to 87.5 points, which is four frames. No run compared that with the earlier code.
 
 `model/memory_plan.py` derives every size from the one limit. Its copy counts come from these figures and from the code. It requires 935 MiB for ResNet-18, and leaves a buffer of 253 frames at 1 GiB.

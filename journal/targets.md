@@ -77,10 +77,10 @@ All are lockstep runs without a network. The shares use the 0.1M references, so 
 | A round's job does not grow with the label rate | 4.5 to 5.5 s of CPU at 1,000 a second, from 10; about 3.4 at 10 | Missed. |
 | 5,000 `advise_beams` a second at a p99 of 5 ms | 4,577 to 5,000, from 1,030; a p99 of 29 ms at best, on those shared cores | The rate is met in one of two runs; the p99 is missed. |
 | 8 GB a day at 10 labels a second | 61 to 64, from 69; holding the kernel centres gained nothing on a real node ([writes](node-writes.md#a-real-node)) | Missed. |
-| 1 GiB at 10 and 100 frames a second | 1,029 and 1,214 MiB under that limit, with 11 of the 100 frames stored ([memory](memory.md#one-limit)) | Missed. |
+| 1 GiB at 10 and 100 frames a second | 677 and 1,019 MiB under that limit, with the libraries; 53 of the 100 frames are stored, from 11. One run on busy cores ([memory](memory.md#results)) | The memory is met, and the rate is missed. |
 | A wiped node with ResNet-18 answers within 20 rounds | 14, from over 41; one run ([factored replicas](factored-replicas.md)) | Met for new logs. |
 | A node's round in the large city takes 0.3 CPU seconds | 0.37, from 0.69; 54 real processes, 80 rounds, seed 5 ([CPU time](node-cpu.md)) | Missed. |
-| Answers 2 s after a kill of the supervisor | 11 s | Missed; not started. |
+| Answers 2 s after a kill of the supervisor | 0.9 s, from 11; one run. 8.4 s with ResNet-18, which has no program ([serving process](serving-process.md#a-kill-of-the-supervisor)) | Met, except for models that need PyTorch. |
 
 ## Declarations
 

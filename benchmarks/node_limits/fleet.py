@@ -107,5 +107,7 @@ def read_memory_bytes(node):
             lines = Path(f"/proc/{process.pid}/smaps_rollup").read_text().splitlines()[1:]
             sizes = {name: 1024 * int(value) for name, value, _ in map(str.split, lines)}
             total_bytes += sizes["Pss_Anon:"] + sizes["Pss_Shmem:"]
-            total_bytes += (sizes["Rss:"] - sizes["Anonymous:"]) * (process.name() == "sheaf-trainer")
+            # The rest of the RSS would count a buffered frame once more for each array that maps it.
+            status = Path(f"/proc/{process.pid}/status").read_text()
+            total_bytes += 1024 * int(status.partition("RssFile:")[2].split()[0]) * (process.name() == "sheaf-trainer")
     return total_bytes

@@ -108,5 +108,5 @@ Importing PyTorch alone exceeds 2 s, so the new server must get the old model's 
    Elsewhere, serving a current disk's model before loading the samples would save 8 of the 14.7 s.
 3. For the writes: append each group to a preallocated file with one sync, keep the values only there, and write the rows once a round. A prototype without erasure reached 14 GB. Every reader, the backup and the
    erasure must then know that file. [The heads are done](node-writes.md).
-4. [The memory limit](memory.md#one-limit) is not met under a stream of frames.
+4. [The memory limit](memory.md#results) is not met under a stream of frames.
 5. A job's appends and evictions still grow with the label rate: 0.4 and 0.5 s more at 10,000 rows a round, under a profiler.

@@ -101,12 +101,50 @@ Importing PyTorch alone exceeds 2 s, so the new server must get the old model's 
 - A file in `/dev/shm` would outlast a killed node with the sketches of its samples, outside the directory that a deletion or a wipe erases.
 - A server that outlives its supervisor would be killed by systemd and by containers anyway.
 
+## With the value log and a client of its own
+
+`python -m benchmarks.node_limits --baseline-python OLD`, seeds 51 to 53, alternating, on an EPYC whose host has other tenants. The node has two cores, and the client and the neighbour two others.
+
+| | 139a2c3a | 7b1c28f7 |
+| --- | --- | --- |
+| Feedback a second, of 1,000 on 32 connections; late rounds of 5 | 83 to 85; 4 to 5 | 1,000; 0 |
+| Its median latency, ms | 1,370 | 32 to 60 |
+| CPU seconds of a round's job at that load; at 10 a second | 10.8 to 11.1; 5.0 to 6.9 | 3.1 to 3.3; 1.9 |
+| `advise_beams` a second, of 5,000 | 1,221 to 1,408 | 5,000 |
+| Its p50; its p99, ms | saturated | 1.0 to 1.1; 4.3, 11.8 and 12.4 |
+
+| change | its own gain |
+| --- | --- |
+| [The value log](node-writes.md#samples) | The median feedback from 42 to 63 ms to 39 to 43, and 0.4 s of the trainer's round |
+| [A sweep is one output](node-writes.md#heads) | The trainer's round from 7.2 to about 5.5 s |
+| One screen for the outliers of all sensors | From 125 to 59 µs for five rows; the p50 of advice by 0.6 ms |
+| `rsqrt` in the C executor | Four steps in Python fewer for each pass. They had a tenth of a saturated server's profile. |
+
+With `rsqrt`, on three local cores, the p50 was 0.4 and 0.5 ms and the p99 5.4 and 7.9 (seeds 71 and 72).
+
+Two changes are of the benchmark. Its client now polls above 1,000 requests a second, since its timer added 1 ms to the p50. Its warm-up is 30 s in place of 10: in a new fleet's second round the job starts at 0.7 of the round,
+and at 1,000 labels a second that round was late in 8 of 9 runs. A job that waits as long for an entry would be late at any age.
+
+**The p99 follows the host.** A saturated server takes 83 µs a request, and a batch about 0.5 ms besides. In the slow periods it never waited for a core, and its work itself took up to twice as long, often while a job ran on the other core.
+**The job is bounded, but not constant.** At 1,000 a second, adding and selecting 18,000 rows takes 1.2 s, and both searches for scenes run in every round, for 1 s.
+
+## An hour with faults
+
+`python -m benchmarks.node_limits.soak --seed 31`, at 7aefb1e0: 100 predictions and labels a second for an hour, on a private ext4 volume. A power cut shuts that file system down without flushing its journal.
+**No cgroup enforced the 1 GiB.** A monitor summed the processes' memory every 0.2 s, and would have killed the trainer above it, so it can miss a shorter peak.
+
+| | result |
+| --- | --- |
+| Faults | 12 power cuts, and 6 kills each of the trainer, the server and the supervisor |
+| Acknowledged labels; missing or wrong after their minute | 337,717; 0 |
+| Peak memory; kills for memory | 910 MiB; 0 |
+| Median MiB in the 1st, 10th, 20th and 30th minute without a fault | 569, 733, 773, 842 |
+| Late rounds in that half hour | 9 of 180, most while other benchmarks started on its cores |
+
+**The memory was not level.** The peak still grew by about 2 MiB a minute at the end, and the cause is unknown. The run precedes the compaction and the later changes of the memory plan.
+
 ## Next steps
 
-1. Repeat the table with a core for the client, alternating, three times. The p99 of 5 ms has not been measured fairly.
-2. Give the ports and the mailbox to systemd's descriptor store, and lower `RestartSec`. A new supervisor is then in the state that follows a kill of both children, which exists.
-   Elsewhere, serving a current disk's model before loading the samples would save 8 of the 14.7 s.
-3. For the writes: append each group to a preallocated file with one sync, keep the values only there, and write the rows once a round. A prototype without erasure reached 14 GB. Every reader, the backup and the
-   erasure must then know that file. [The heads are done](node-writes.md).
-4. [The memory limit](memory.md#results) is not met under a stream of frames.
-5. A job's appends and evictions still grow with the label rate: 0.4 and 0.5 s more at 10,000 rows a round, under a profiler.
+1. Read and answer a batch in native code. Python and NumPy are still over half of a request's time.
+2. Update the scenes for the new rows only.
+3. Find what the trainer keeps in an undisturbed half hour.

@@ -2,58 +2,78 @@
 
 ## Problem
 
-At 10 labels a second on a full store, a node wrote 61 GB a day, of which heads and saved models were about 23 ([node limits](node-limits.md#writes)). The labels are 2.7, and the target is 8.
-With four sensors and two tasks, a model's heads are 1.3 MB: 885 kB of kernel centres, 200 kB of stepped weights, and about 100 kB of coefficients.
+At 10 labels a second on a full store, a node wrote 63 GB a day. The labels are 2.7, and the target is 8, or 926 kB a round.
+An earlier change, which held the kernel centres, had gained in a model and nothing on a node. So a real node's bytes were first attributed, from its threads' `write_bytes` and from each commit's records (seed 11, rounds 43 to 71):
 
-## Heads
-
-| option | verdict |
-| --- | --- |
-| Keep the whole fit for several rounds | Heads suit only the weights that they were fitted on, so this needs a copy of those. With it, a fit in every eighth round would only halve the bytes, and the node would trail the log. Not built. |
-| Store the centres' row keys, and recompute them | Exports, evaluations and a start without the samples could not. Not built. |
-| **Refit the coefficients in every round, and hold the centres and the stepped weights** | Chosen. Centres are only inducing points, so slightly outdated ones serve as well. |
-
-The centres are renewed when the rate of the heads' change has summed to 0.5, after a correction, or when half of the new centres would lie far from the stored ones. The last test covers encoders whose movement nothing else measures.
-
-SQLite overwrites only the changed pages of a row that keeps its size. A CRC-32 takes four or six bytes there, which changed that size in every second commit. A large record's checksum now has bit 32 set.
-
-A lone trainer under a stream, with 0.1M parameters and two tasks. Cells are for rounds 31 to 70: the changed pages in kB a round, and the mean score on 1,500 rows.
-
-| seed, sensors, rows at the start and in each round | always renewed | held to 0.25 | held to 0.5 |
-| --- | --- | --- | --- |
-| 5, camera, 250 + 1 | 416; 77.79 | 132; 77.24 | 125; 77.25 |
-| 1, radar and position, 300 + 3 | 664; 85.90 | 154; 85.74 | 141; 85.56 |
-| 4, the same | 663; 83.39 | 154; 83.11 | 141; 83.01 |
-| 6, position, 500 + 10 | 367; 85.35 | 135; 85.31 | 129; 85.18 |
-| 3, lidar, 600 + 10 | 389; 87.43 | | 130; 87.37 |
-| 2, camera and lidar, 1,500 + 20 | 696; 90.71 | | 161; 90.67 |
-
-After a change of the site in round 71, the last three rows were 0.2 to 0.5 points lower on average. Small nodes lose more and write less, so only those with 1,024 rows hold. That limit was chosen on these same runs.
-
-## A real node
-
-**It writes no less than before.** `benchmarks.node_limits --cases writes --seconds 120 --write-warm-up-seconds 420`, seed 11, one run each: 60.9 GB a day at 9ef6559e, and 63.5 with held centres.
-The store alone takes 40 in both versions, so the heads and the models are about a third.
-
-- In rounds 27 to 31, commits without a slot's refit wrote no more than the store alone.
-- From round 33 on, the heads had a further 230 kB, whose size changed in every round. That is probably a local expert's anchors, which the store's evictions remove. A record of another size is rewritten whole.
-- Each slot still wrote its 1.3 MB of heads about every fourth round.
-- In a third run with the same seed, the current model dropped its kernel heads in round 18. One run therefore cannot show a difference of a tenth.
+| part | kB a round | cause |
+| --- | --- | --- |
+| Samples | 4,720 | Each label's transaction changed 15 pages, synced two files, and was copied by the checkpoint. |
+| Commits | 2,500 | 1,450 kB of records changed. The heads' size changed in every round, so holding the centres saved nothing. |
+| Saved models | 95 | |
 
 ## Samples
 
-Nothing was changed. A label in its own transaction costs about 40 kB.
-
-| design | estimated kB a label | why it is not built |
+| option | kB a label | verdict |
 | --- | --- | --- |
-| A table of new rows, which are moved once a round | 30 | It still has five pages, a partial block and the watermark in each transaction. |
-| A synced journal file, and one transaction a round | 15 | `backup` and `samples` read the database from another process, and must see every acknowledged label. A full disk can refuse rows that are already acknowledged. The watermark would not cover them. |
-| The same, with the values only in that file | 6.5 | Also the erasure, and every query that reads `samples.value`. |
+| A table of new rows, which are moved once a round | 30, estimated | Still five pages and the watermark for each label. |
+| A synced journal, and the values in SQLite once a round | 15, estimated | Three copies. |
+| **A value log that keeps the values, and the rows once a round** | 5.3, measured with the rows | Chosen. 4.1 is the one block that a sync must write. |
 
-Only the last reaches the target, and only just.
+A label takes 0.7 ms with its sync. The decisions inside the design:
+
+- **The rows wait in an open transaction,** so the writer's reads and its eviction need no second implementation. A rollback loses nothing, because the next write replays the tail.
+- **Other processes see the tail through temporary views.** Replaying it into a temporary copy would cost each command the whole database, and fail on a full disk.
+- **The file is a ring of zeroed segments.** A prototype with a growing file had written 20 GB a day more, to the file system's journal.
+- **An entry starts a new block only if it then touches fewer.** Packing all would write two blocks for most labels, and aligning all would give 4 kB to a label of 100 bytes.
+- **The watermark is not synced after an addition under 64 kB,** since that would double its bytes. So damage to the very last addition in a power cut looks like a torn write. Damage to an earlier one is found by the later ones.
+- **Feedback ids have hashes with a common prefix.** Random ones cost each eviction a page of the index of a million tombstones. Users' ids still do, since stored hashes and correction files depend on their function.
+- **Old stores are not converted.** A row's value is a blob or a reference, and a backup has only blobs.
+
+What went wrong:
+
+- Linux cached a large write as one folio, and counted 120 kB for each later write of 4 kB. An extent is now dropped from the cache first.
+- On a full disk, a read displaced the open transaction's pages and failed. A scattered deletion freed nothing that a commit could use, so it now compacts sparse segments and punches holes.
+- One round with few samples shrank the write-ahead log's limit, and caused a checkpoint of up to 9 MB.
+
+`tests/storage/test_value_log.py` recovers from a kill and a power cut before every write and sync of a scripted history, with each sector missing in turn, and fails each such call once. SQLite's own calls are not intercepted.
+
+## Heads
+
+**Wrong guess:** that the local experts in the record were the price of a stream. The site was stationary. Each beam of a partial sweep counted as an output with its own newest rows, and older rows lost their other beams.
+The heads had 5,400 rows in place of 1,648, and the drift search took the oldest for another period. A lone trainer under the radio's loop, seed 11, rounds 25 to 65, scored 94.9 to 95.7 with those experts, and scores 96.2 to 96.7 now.
+
+| change | kB a round that it removes |
+| --- | --- |
+| A sweep is one output | about 1,100 of records, since the heads keep their size and the holding works |
+| Real experts stay while their anchors have hardly moved | from 976 to 157 of the current heads, in rounds that had them; the second figure has no kernel heads |
+| A slot on a full buffer holds its centres from the start, and refits every 32 rounds or quarter of its rows; centres stay while they cover new rows as well as each other | from 400 to 14, with the first row |
+| The live score is a ring | from 49 to 14 |
+| Saved models take 40 kB a round | 55 |
+
+The holding refits the coefficients in every round, and renews the centres and the stepped weights when the heads' rate of change has summed to 0.5. On lone trainers with 800 to 2,900 rows it cost under 0.2 points, and up to 0.5 after a change of the site.
+With 300 to 500 rows it cost 0.3 to 0.5, so only nodes with 1,024 hold. Those figures precede the wider test of coverage and the slots' schedule, **whose cost in score was not measured**.
+
+Keeping a whole fit for several rounds was not built. It needs a copy of the encoders that the heads suit, 400 kB, and would write as much as the holding.
+
+## A real node
+
+`python -m benchmarks.node_limits --cases writes --own-volume`. Feedback labels both tasks, and has first replaced the ingested samples. Until then, each eviction also zeroes a row of the database.
+
+| GB a day | seeds | window | processes | device |
+| --- | --- | --- | --- | --- |
+| 139a2c3a, without the replacement | 51 to 53 | 160 s | 63, 63, 68 | |
+| The value log, and the first changes of the heads | 11 | 480 s | 10.3 | |
+| Also one output for a sweep, in a window that began before the heads had settled | 11 | 400 s | 10.7 | 11.0 |
+| **Also the ring, on a later main (30f701b2)** | 41 to 43 | 1,500 s | **12.8, 13.8, 12.2** | **13.1, 14.1, 12.5** |
+| Of those, the rounds that served the shared encoders | | | 9.6, 10.1, 9.6 | |
+| The rounds that served `local` | | | 16.4, 15.5, 15.6 | |
+
+**The target of 8 is missed.** On the reported seeds the node chose `local` in 43 to 71% of the rounds, which seed 11 had not shown. Those three runs shared three cores with each other and the soak.
+They include the value log's one growth to aligned entries, and the early checkpoints, which were fixed afterwards and not measured again.
+A store alone that replays a node's commits with linear heads writes 7.6, before the ring and without saved models. So 8 is about the floor of this design.
 
 ## Next steps
 
-1. Build the last design in two steps. First move the values to append-only segment files, behind one function that all readers call. Then defer the rows.
-2. Give each large array of the heads its own record, so that a change of one's size rewrites no other. If that shows no gain over three seeds, remove the holding, which costs some score.
-3. A saved model has all its members' encoders and heads, and is written every 30 rounds or more. It could refer to the slots.
+1. A node that serves `local` stores its encoders and two sets of heads in every round, 880 kB. On a full buffer it could take its updates in groups.
+2. While the served encoders are unchanged, a full buffer's fit could be kept for a few rounds, which needs no copy. That would save about 45 kB a round.
+3. The rows take 64 pages a commit, of which 17 are histories that an eviction rewrites.

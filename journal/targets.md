@@ -73,10 +73,11 @@ All are lockstep runs without a network. The shares use the 0.1M references, so 
 | Its p50 for one frame is 1.2 plain passes | 66 ms against 52, or 1.27, on busy cores | Missed. |
 | Its longest time without a commit is 1 round | Every round had a commit, in 62 rounds and in 14 beside `local`. Two commits were up to 1.6 rounds apart. A frozen model ran only in tests ([late jobs](late-jobs.md#the-other-models)) | Met in round numbers, except after a start or a reload. |
 | A reload after a deletion refits within one round | 1.8 rounds with ResNet-18, and no request failed; one run | Missed. |
-| 1,000 labels of feedback a second, with no late round | 821 to 1,000 on 128 connections, and about 670 on 32, from 60; the client shared the two cores ([node limits](node-limits.md)) | Met in one of two runs with 128 connections; missed with 32. |
-| A round's job does not grow with the label rate | 4.5 to 5.5 s of CPU at 1,000 a second, from 10; about 3.4 at 10 | Missed. |
-| 5,000 `advise_beams` a second at a p99 of 5 ms | 4,577 to 5,000, from 1,030; a p99 of 29 ms at best, on those shared cores | The rate is met in one of two runs; the p99 is missed. |
-| 8 GB a day at 10 labels a second | 61 to 64, from 69; holding the kernel centres gained nothing on a real node ([writes](node-writes.md#a-real-node)) | Missed. |
+| 1,000 labels of feedback a second, with no late round | 1,000 on 32 connections with no late round of 15, from 84; seeds 51 to 53 ([node limits](node-limits.md#with-the-value-log-and-a-client-of-its-own)) | Met, after a new fleet's first three rounds. |
+| A round's job does not grow with the label rate | 3.1 to 3.3 s of CPU at 1,000 a second, and 1.9 at 10; 139a2c3a takes 11 at 84 a second | Missed. |
+| 5,000 `advise_beams` a second at a p99 of 5 ms | 5,000 in every run, from 1,300; a p99 of 4.3, 11.8 and 12.4 ms, and later 5.4 and 7.9, on shared hosts | The rate is met; the p99 in one of five runs. |
+| 8 GB a day at 10 labels a second | 12.2 to 13.8, from 63 to 68; about 10 while it serves the shared encoders; seeds 41 to 43 ([writes](node-writes.md#a-real-node)) | Missed. |
+| An hour of the radio's loop under 1 GiB, with level memory and no lost label | None of 337,717 lost in 30 faults, at a peak of 910 MiB; a monitor enforced the limit, not a cgroup ([soak](node-limits.md#an-hour-with-faults)) | No loss: met. Level memory: missed. |
 | 1 GiB at 10 and 100 frames a second | 677 and 1,019 MiB under that limit, with the libraries; 53 of the 100 frames are stored, from 11. One run on busy cores ([memory](memory.md#results)) | The memory is met, and the rate is missed. |
 | A wiped node with ResNet-18 answers within 20 rounds | 14, from over 41; one run ([factored replicas](factored-replicas.md)) | Met for new logs. |
 | A node's round in the large city takes 0.3 CPU seconds | 0.37, from 0.69; 54 real processes, 80 rounds, seed 5 ([CPU time](node-cpu.md)) | Missed. |

@@ -55,7 +55,7 @@ All are lockstep runs without a network. The shares use the 0.1M references, so 
 
 | target | measured | verdict |
 | --- | --- | --- |
-| CI passes on any CPU, in 10 minutes | 12.3 minutes without the installation, beside other work ([duration](test-duration.md)). The tests that failed without AVX-512 are fixed; only half of the suite ran that way, at earlier commits ([kernels](test-kernels.md)) | Missed for the time; not shown for other CPUs. |
+| CI passes on any CPU, in 10 minutes | 597 s before the last changes. Shared fleets and compiled tests save about a tenth of the CPU time, and tests were added; not timed on idle cores since ([duration](test-duration.md)). The whole suite ran once without AVX-512, in two parts, and one test needed a lower limit ([kernels](test-kernels.md#the-whole-suite-without-avx-512)) | Not shown for the time. Met for that setting; the two others did not run. |
 | A late or incomplete job never replaces a better model | A fall of 0 points on a real node, from 56; under 2 in the tests ([late jobs](late-jobs.md)) | Met. |
 | State that training changes is handled or refused | 98 points at entry 25 on a real node, from 47 ([module state](module-state.md)) | Met, but a shared mean that is tens of deviations from 0 never arrives. |
 | Single values may be missing | 93.8 without the weakest beam on a real node, from 11; 96.3 with it ([missing values](missing-values.md)) | Met. |

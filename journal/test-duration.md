@@ -70,12 +70,22 @@ At 1c4a97b3, `.ci/run` took 12.3 minutes and 252 core-minutes on 32 cores, of wh
 
 `make release-check` has not run on protocol version 6.
 
+## Repeated work
+
+A hash of each round's model showed that 31 of the 95 core-minutes in `Learner.run_round` repeat an earlier round exactly. These figures are from an AMD EPYC, which is about twice as fast as the Xeon.
+
+| change | saves | kept |
+| --- | --- | --- |
+| 28 rollout tests and 22 slot tests run in forks of a trained fleet (`tests/suite/forked_fixtures.py`) | 10 core-minutes, computed from the rounds' times | Yes |
+| The tests' rewritten assertions and their helpers are compiled once | Each worker collects in 12 CPU seconds, in place of 24 | Yes |
+| No garbage collection while pytest collects | 1 s | No |
+| `uv` in place of pip | 20 s against 69 on busy cores | No: CI installs as the README does. |
+
+No test left CI. Together that is about a tenth of the CPU time. `.ci/run` has not been timed on idle cores since, and the suite has grown meanwhile.
+
 ## Next steps
 
 - Time `.ci/run` on 32 idle cores. Tests of real processes no longer have eight spare cores, so look for timeouts among them.
-- About 30 tests start from the same 30 rounds of `test_rollout.Fleet`, which take 27 s, and about 20 from one pair in `test_slots.py`. A simulation holds closures,
-  SQLite connections and keys, so it cannot be pickled. Forking each test from a trained fleet would save about 10 core-minutes, and was not built.
-- `BeamTask.compute_metrics` sorts all beams for the best three, which is 3.5% of the time. Three passes of `argmax` would do.
-- Each worker collects for about 35 s, of which 10 are pytest's rewriting of assertions.
+- A planted bug's run repeats its control's rounds until the bug acts, which is about 4 core-minutes. The tests of checkers that ignore accuracy could train less.
 - Several tests still take 90 to 170 s. They start first, so they do not delay the end.
 - `durations.json` is partly estimated. Run `make test PYTEST_ADDOPTS=--store-durations` on an idle machine.

@@ -24,6 +24,7 @@ Start with [the targets](targets.md) and [the run at full size](full-size.md).
 - [shared-encoder](shared-encoder.md): Changes that made the encoder learn faster on real data.
 - [cohort-rule](cohort-rule.md): Which holders contribute to a step, and how they train.
 - [folding](folding.md): Sharing one update among hidden units, so that a step teaches more at 5M parameters.
+- [learning-rows](learning-rows.md): Two defects around position, what gains nothing at 0.1M parameters, and the cities with few labels.
 - [factor-codec](factor-codec.md): The low-rank format of sums and entries.
 - [streams](streams.md): Following labels that arrive over time.
 - [step-rows](step-rows.md): The rows of a local step on small datasets.

@@ -179,6 +179,8 @@ so it now reserves only if one of the next three would pass at twice its probabi
 
 ## Next
 
+[The main job's other rows](learning-rows.md) continues this entry.
+
 1. The labels of the centre's roadside nodes are worth 2.7 points to `central`, and nothing to the log. An update from 45 rows is mostly their own overfit. Try one gradient from each of thousands of such nodes, summed over several rounds.
 2. Calibrate blockage's threshold by the head's strength (half its held-out F1), and retrain the references with it.
 3. At 0.1M and 800 bytes, averaging adjacent inputs gained 0.5 points in the fast model. The first steps could fold the inputs of a grid too.

@@ -10,10 +10,12 @@ The state of each target. Figures are simulated unless stated, and from a busy m
 | The daily city of 2,000 nodes: 90% at round 30, and 70% in every group | 76%, and 68 to 85%; one seed, before the [near cohort](near-cohort.md) | Not repeated since. |
 | 12,000 nodes, 0.1M, arriving labels: 90% at round 30 | 84%, and 68% in the worst group; real processes, seed 2802 ([full size](full-size.md#01m-parameters-again)) | Missed: the busiest relays' budgets limit the entries and the sums ([their bytes](trunk-budget.md)). |
 | 12,000 nodes with an archive: 15 rounds | 16, with 89.0% at round 15; real processes, seed 2803 ([full size](full-size.md#with-an-archive)) | Missed by one round. |
-| That without label-rich nodes, or with them in one area and with one task: 80% | 75%; 67% before the longer steps. Lockstep, one seed, and position's encoder hardly trains | Missed. |
-| `label-stream` by round 30; `district` and the real datasets no lower | In lockstep, `label-stream` and `district` gain 1.6 to 2 points. The recordings change by -0.7 to +3.0 points of top-1, on two or three seeds each. Rounds to the target were not measured | Not judged. |
+| That without label-rich nodes, or with them in one area and with one task: 80% | 75%; 72% with blockage and 75% with beams. Lockstep, seed 3. Without the rule that positions need 64 readings, the first two close 79 and 77% ([other rows](learning-rows.md#the-rows)) | Missed, also after that rule's cost. Not run with a network. |
+| `label-stream` by round 30 | Rounds 35, 45 and 23 on seeds 8101 to 8103; 87, 91 and 108% at round 30 ([other rows](learning-rows.md#the-rows)) | Missed on two of three seeds. |
+| `district` and the real datasets no slower and no lower | All four fleets end 0.1 to 0.9 points above 139a2c3a, on two fresh seeds. The lidar and `deepsense-sites` are 0.4 to 1.0 lower in round 10 | No lower. Those two start more slowly. |
 | At 12,000 nodes and 5M, about 20 steps by round 30 count most of their cohort | 21 or 22 steps, and 16 for position; 46 to 59% of the members count | Met for the steps. Missed for the share. |
-| Any of these with jobs of 2 s: at most 4% less | | Not run. |
+| Any of these with jobs of 2 s: at most 4% less | 0.2 points less, which is under 1%, at 500 nodes with 0.1M; one seed | Met at that size. |
+| 12,000 nodes with an archive: 15 rounds | 94% in round 15 at 500 nodes. In lockstep, 12,000 need 12 steps for 91%; one seed each | Met at 500 nodes. Not run at 12,000 with a network, where it has no margin. |
 | No contribution counts twice | A model-based test of the real sender and receiver passes, and finds three planted bugs ([quorum](quorum-steps.md#evidence-that-no-contribution-counts-twice)) | Met. |
 | One rule for every fleet size | The horizon, the rotation, `is_fleet_large` and the limit from 100 holders on are deleted ([entry size](entry-size.md)) | Met. |
 | The testbed holds 100 nodes of 5M on 8 cores and 32 GiB | With 85 nodes, the median host was 28% busy, and the fullest reached 78% of its memory ([full size](full-size.md#how-to-run-it)) | Not run with 100. |
@@ -27,9 +29,8 @@ All are lockstep runs without a network. The shares use the 0.1M references, so 
 | target | measured | verdict |
 | --- | --- | --- |
 | 12,000 nodes, 5M: 90% at round 30 | 88 and 93% with 20 steps of 2,450 bytes, seeds 2 and 3. Later changes add 5.5 points to position's encoder, and 0.7 to a quarter of the city | Not shown. The groups were not judged. |
-| Without label-rich nodes, 0.1M: 80% | 76%, seed 2. The cities with rich nodes in one area were not rerun | Missed: position's encoder never trains. |
+| 12,000 nodes, 0.1M: 90% at round 30 | 93 and 87% with 21 steps and about 85 counted members; seeds 1 and 2 ([other rows](learning-rows.md)) | Met on the seed that tuned. |
 | The city with and without the sheaf | 81.4 and 79.6 points; a quarter of the 5M city, seed 2 | Reported. Blockage gains nothing, and no further change to the heads paid. |
-| `label-stream`, `district` and the real datasets no lower | Within 0.1 points, seed 2. With a wide MLP, the recordings gain 1 to 2 points from folding, seed 1 | Met. |
 | The attacks on updates gain under 0.1 | 0.03 to 0.09 with folding and the cohort's steps, one seed for each of six cases | Met. The unusual situations were not rerun. |
 | A restart costs a rare member no budget | It reserves a charge only in the three steps before a likely turn | Met, except in those steps. |
 

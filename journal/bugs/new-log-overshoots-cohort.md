@@ -22,4 +22,6 @@ While the first entries compete, and on busy relays, most reports arrive later o
 Lift the limit on evidence, such as an entry whose survey has stopped growing. A holder's second report would be the smallest change, but the third step's survey still lacked half of the holders.
 Another option is a radius of the square root of the surveyed holders, in place of 8 hops, while the survey grows. By estimate that leaves 270 to 530 members in the archive's second step,
 but a congested survey can grow by only a tenth in an entry, and a corridor would lose its far members meanwhile.
-Each needs the engine at 12,000 nodes, since smaller cities complete their surveys within two entries.
+
+One trial had that radius until a holder's fourth report. In the engine, with `city-12000` and seed 2803, no cohort of the first six steps exceeded 382 members, and 28 to 117 counted.
+That is no more than on real processes without it. The engine's first surveys were several times fuller than the real ones, and no run without the change was made beside it, so it was not taken.

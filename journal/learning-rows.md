@@ -92,6 +92,7 @@ Rich nodes with one task cost the other task 3 to 5 points against having none. 
 | `label-stream` | Simulated at 6a88a6c4 for 45 rounds, seeds 8101 to 8103 | 90% holds from rounds 35, 45 and 23; round 30 has 87, 91 and 108%. |
 
 `label-stream` stays within a point of its target for 20 rounds, so its round count is unstable. At dfbaea23, seeds 8101 and 8102 took 26 and 22 rounds, with 1.0 and 0.5 points more at round 30.
+Without the change to position's first layer, those three seeds and 8104 score 0.4 points more at round 30, and the same in rounds 20, 40 and 45. Single runs differ by up to 1.3, so that is not conclusive.
 
 Simulated, against 139a2c3a on the same two fresh seeds. The cells are differences in points.
 

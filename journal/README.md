@@ -87,6 +87,8 @@ Start with [the targets](targets.md) and [the run at full size](full-size.md).
 - [withdrawn-labels](withdrawn-labels.md): Unlearning deleted labels, and the evidence of holders with spent budgets.
 - [catch-up](catch-up.md): Faster heals, and waiting for links that flap.
 - [local-heals](local-heals.md): Keeping one district's heal from slowing the city.
+- [catch-up-order](catch-up-order.md): Old entries before new ones, from any neighbour, and the checks of the fourth promise.
+- [slow-meshes](slow-meshes.md): Timeouts that follow saturated machines.
 - [local-faults-and-starts](local-faults-and-starts.md): Local faults, blackouts and joins in a large fleet.
 - [failing-links](failing-links.md): Learning behind bridges that are often down.
 - [streaming-transfer](streaming-transfer.md): One protocol for snapshots and files.

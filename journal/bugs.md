@@ -8,7 +8,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | open | 3 | 28 | 17 |
 | given up | 0 | 1 | 2 |
 | closed as a limit | 0 | 3 | 6 |
-| fixed | 154 | 317 | 250 |
+| fixed | 154 | 317 | 251 |
 
 | rank | bug | state |
 | --- | --- | --- |
@@ -61,7 +61,8 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 3 | [A new recording loses the rows that equal the whole earlier file](bugs/new-recording-repeats-earlier-file.md) | open: only ids or a `--source` for each recording avoid it |
 | 3 | [A node without earlier files skips the comparison of an encoder from before the upgrade](bugs/return-to-first-encoder-is-forced.md) | open |
 | 3 | [A restored node exits on a full disk if samples were deleted after its backup](bugs/restored-node-exits-on-full-disk.md) | fixed, except for the case under Limit; the rest is open |
-| 3 | [Holders behind a busy relay miss activations after a short outage](bugs/busy-relay-misses-activations.md) | open; less frequent and shorter |
+| 3 | [Holders behind a busy relay miss activations after a short outage](bugs/busy-relay-misses-activations.md) | fixed |
+| 3 | [Ten of 750 fault seeds fail without training](bugs/fault-seeds-without-training.md) | open |
 | 3 | [Entries no longer shrink behind failing links](bugs/entries-too-large-for-failing-links.md) | fixed |
 | 3 | [A small node stays lower after its neighbour has replaced wrong labels](bugs/small-node-stays-below-after-neighbours-mistake.md) | fixed |
 | 3 | [A saved model keeps a deleted position as its normalisation offset](bugs/saved-model-keeps-position.md) | open |

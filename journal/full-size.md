@@ -211,7 +211,7 @@ counts only 40% of its members at that budget. A simulation of the whole city wi
 From round 2 on, 40 to 75% of the machines' seconds had no idle core. Entries took 9 to 25 s to reach the median holder, and from round 11 on the logs split into hundreds of branches.
 The fleet scored 61.5 at round 30 (seed 2702, 49 core-hours). No relay's budget was the limit, and the variant with slow jobs was not run.
 
-It does show a weakness: once an entry needs more than the partition timeout to cross the mesh, holders elect sequencers everywhere, and that traffic keeps the machines saturated.
+It does show a weakness: once an entry needs more than the partition timeout to cross the mesh, holders elect sequencers everywhere, and that traffic keeps the machines saturated. [The timeouts now follow that](slow-meshes.md).
 
 **On the 140 machines, at e23ddc12, the same seed closed 80% of the gap at round 30:** 80.7 points, between 56.8 and 86.5. The rooftops closed 66%. The scenario was `city-12000-streams`, cut to 30 rounds, and no checker found a violation.
 Position's copies differed by 0.11 in that round, since a young log has no delay. It cost about 115 core-hours.

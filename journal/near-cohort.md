@@ -75,7 +75,7 @@ Three more faults showed in the first steps.
 
 | fault | seen | rule |
 | --- | --- | --- |
-| A log of two isolated holders replaced the city's in round 9, which lost four steps | Once, in a square of 2,800 nodes. A log was established after six entries, and then outranked every new one. The pair had them first. | A log is also established once its cohort is sampled. In a smaller fleet with long steps, the fault remains possible. |
+| A log of two isolated holders replaced the city's in round 9, which lost four steps | Once, in a square of 2,800 nodes. A log was established after six entries, and then outranked every new one. The pair had them first. | A log is also established once its cohort is sampled. A smaller fleet's is [established by its age](slow-meshes.md#a-young-log-and-an-isolated-pair). |
 | The role stayed behind a saturated relay, and 2% of the weight counted | In one of four logs there, with 0.1M parameters. The slot was under 0.8 round, so no successor was sought. | A sampled cohort always seeks one. |
 | Position's first full step came in round 13.7, and its handover in 15.5, although rooftops could contribute from round 10 | At full size. Holders without a privacy budget have no value, so the slot and the sequencer's place ignored them. | In a sampled cohort, every holder has a value of at least 1 for those two. |
 

@@ -107,7 +107,7 @@ These runs cut the 8 nodes of `stream-partition` off from a mature log, with ran
 | Seed 7201, at 94bf90e5 | 0 | 0 | 4 | 7 | 10 |
 | Seed 7303, at 81101627 | 11 | 10 | | | |
 
-So the promise gives such a holder the bound. Seed 7303 shows [an open bug](bugs/busy-relay-misses-activations.md): there the backlog is slower than the delay even after a short outage.
+So the promise gives such a holder the bound. Seed 7303 showed [a bug](bugs/busy-relay-misses-activations.md): its backlog was slower than the delay even after a short outage. [The catch-up](catch-up-order.md) has the later figures and checks.
 
 ## The checker
 

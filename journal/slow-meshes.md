@@ -33,7 +33,7 @@ A node gets about 50 datagrams a round, so 30 ms each ask for 2.4 times the core
 | The first rule alone | 1 to 3 | 158; 9 to 20 | |
 | All three | 1 or 2 | 27; 2 to 6 | 16; 1 to 5 |
 
-About ten of those elections start the logs. When the overload ended in round 20, each log had one branch by round 28. Real machines were not saturated again.
+About ten of those elections start the logs. When the overload ended in round 20, each log had one branch by round 28. Neither the links of 4 s nor real machines were run again.
 
 **Not built: timeouts that run only once a node's path to the sequencer has failed.** That would also cover an idle machine behind saturated ones, whose own timers show nothing.
 But relays would have to announce a lost path, and one flapping link near the sequencer would start the timeouts of its whole subtree anyway.

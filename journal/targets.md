@@ -38,19 +38,20 @@ All are lockstep runs without a network. The shares use the 0.1M references, so 
 
 | target | measured | verdict |
 | --- | --- | --- |
-| `label-stream` needs at most 1.15 times the rounds without a delay | 34.2 against 32.2 on five seeds, or 1.06; 1.11 on the three that chose nothing ([activation](scheduled-activation.md)) | Met, in shortened runs. |
+| `label-stream` needs at most 1.15 times the rounds without a delay | 1.06 on five seeds, with earlier learning ([activation](scheduled-activation.md)). Now 45 rounds against 23 on seed 8102, whose share falls back while the delay grows | Missed on the one seed that was repeated. |
 | `district` is no slower | Its target falls within the undelayed steps | Not run. |
-| Both checkers pass on five seeds of `stream-partition` and `stream-valley`, and on real processes | In runs that end soon after the bound, `stream-partition` passes on four fresh seeds and `stream-valley` on three, from 7401 on. Its seed 7305, which failed, passes too. The run on real processes is of earlier code ([seeds](scheduled-activation.md#results)) | No failure, but under five seeds each. |
-| The same on `valley` and `city-1000-partition` | `valley` now passes on seed 7321, which failed, but heals in exactly its bound of 44 rounds. No fresh seed ran with training, and the city was not run | Not run in full. |
-| The fault search passes 1,000 seeds | 50 fresh seeds ran and passed on this protocol, 30 of them with `--early-delay`; 128 on the one before | Not run in full. |
-| A holder agrees 4 rounds after its path returns | After an outage of 8 rounds, within 4 on 7 of 12 fresh seeds, from 2, and otherwise in 6 or 7. After one beyond the delay, 7 to 14. No training ([the bug](bugs/busy-relay-misses-activations.md)) | Missed. Beyond the delay, the promise has the bound. |
-| Nightfall is followed as in 0.5.0, plus the delay | At most 10 rounds later; one seed | Met. |
-| At 12,000 nodes, the majority keeps 90% of its steps and entry bytes through a partition | The worst log keeps 93% and 90%, at 1,500 nodes with 0.1M and at 1,000 with 5M; at 500 nodes with 0.1M, 85% of the bytes. No training, one seed ([local heals](local-heals.md)) | Met at the larger sizes, before the present rule for the size; not judged at 12,000. |
+| Both checkers pass on five seeds of `stream-partition` and `stream-valley`, and on real processes | Five fresh seeds of each pass, one with training and four with random updates; `stream-valley` passes on real processes ([the checks](catch-up-order.md#the-checks-of-the-fourth-promise)) | Met, mostly without training. |
+| The same on `valley` and `city-1000-partition` | With training, three fresh seeds of `valley` heal within the bound, and one fails `agreement` in three rounds. With random updates, two of three fail `reconvergence`. The city was not run | Missed. |
+| The fault search passes 1,000 seeds | 60 fresh seeds pass with training. Of 750 with random updates, [10 fail](bugs/fault-seeds-without-training.md), most after a clock step | Missed, and not run in full. |
+| A holder agrees 4 rounds after its path returns | After an outage of 8 rounds, 24 of 24 fresh seeds never disagree. After 14 rounds it takes 6.3 in the mean, from 9.8, and at most 4 on 3 of 12. No training ([the catch-up](catch-up-order.md)) | Met within the delay; missed beyond it. |
+| Nightfall is followed as in 0.5.0, plus the delay | At most 10 rounds later; seed 601, repeated with the present catch-up | Met. |
+| At 12,000 nodes, the majority keeps 90% of its steps and entry bytes through a partition | With 0.1M, all logs keep 100% of their steps during it and 98% after it, and their factors' size. The worst log keeps 88% and 77%, of five steps. No training, seed 9401 ([the catch-up](catch-up-order.md#a-district)) | Met in total, and missed for single logs. The engine did not run with 5M. |
 | The same on real processes, with 5M | 38 steps in the 15 rounds, after 41 before; the worst log took 7 after 10. The last cut-off node had the majority's heads after 2.8 rounds ([full size](full-size.md#on-a-fresh-seed)) | Met in total, and missed for one log of four. |
-| 99% of the district agree within 12 rounds; 45 with 5M | 10; 6, at those sizes. In a district of the full size with 0.1M, 86% after 13 | Missed with 0.1M; not run at full size with 5M. |
+| 99% of the district agree within 12 rounds; 45 with 5M | In that run, at once; all had caught up after 4. A district of 1,500 without buses, behind a step in every round, has 55% after 12 | Met in the scenario; missed in the harder case. |
 | No regression behind failing links | Without training, `valley` agrees 19 to 38 rounds after its heal on three seeds, of which two did not within 64 before ([entry size](entry-size.md#failing-links)) | Met there. |
 | The release checks pass on protocol 6 | Of the protocol's 49 cases, 47 passed and one failed as expected, before the last changes of the catch-up. The other was [a hub's backlog](entry-size.md#hubs), and passes now. The cases of nodes and operators did not run | Met in part. |
-| Heals meet their bound across failing links in series | 7 of 180 are late, from 11 ([the bug](bugs/heal-across-failing-links.md#two-crossings)) | Missed. |
+| Heals meet their bound across failing links in series | 9 of 180 are late, from 7 ([the bug](bugs/heal-across-failing-links.md#what-the-late-heals-lack)) | Missed. |
+| Saturated machines cost only time | 16 elections in place of 160, on 200 simulated nodes ([slow meshes](slow-meshes.md)) | Mostly met; not repeated on real machines. |
 
 ## Right answers, leaks and CI
 

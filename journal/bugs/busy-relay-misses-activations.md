@@ -1,6 +1,6 @@
 # Holders behind a busy relay miss activations after a short outage
 
-- State: open; less frequent and shorter
+- State: fixed
 - Rank: 3
 - Promises: the fourth, for each holder
 - Found by: [the measurements of scheduled activation](../scheduled-activation.md#four-rounds-after-a-path-returns)
@@ -41,7 +41,4 @@ So the order and the spare bytes work only together. Smaller entries cost 16% of
 
 ## Open
 
-- After 8 rounds, some holder still differed 6 or 7 rounds after the heal on 5 of the 12 fresh seeds. Before, it did for 5 to 10 rounds on 10 of them. The promise is 4. After 5 rounds none differed, on four seeds, even before this change.
-- After 12 or 14 rounds it took 7 to 14 before the change, mostly by way of a snapshot. That was not measured again.
-- A holder whose entry arrives after its job serves it a round later, which was a third of the cases. Its job could wait for that entry in a round with an activation.
-- Neighbours do not know which of them has an entry. A relay that alone connects an area could name the neighbour that got its first copy.
+After those changes, 5 of 12 fresh seeds still took 6 or 7 rounds. [Further ones](../catch-up-order.md) ended that on 24 of 24. An outage beyond the delay still takes over 4 rounds, and has the bound.

@@ -63,6 +63,16 @@ So 8 of 180 heals are late, from 11, which these samples cannot tell apart; the 
 
 With [smaller entries behind flapping links](../entry-size.md#failing-links) and earlier subscriptions, the same seeds take 9.9, 17.1 and 17.1 rounds, and 7 of 180 are late. So the size is not what limits them.
 
+### What the late heals lack
+
+With [the present catch-up](../catch-up-order.md), those seeds take 10.6, 17.1 and 17.5 rounds, and 9 of 180 are late. A request and a snapshot without any latency would take 6.2, 13.1 and 11.8.
+In two late runs even that takes about the whole bound, or longer. We traced five others, and each missed a short time in which its links worked:
+
+- **A link is up for under a round, between two hellos.** Its ends never notice, or only just before it fails (seeds 1027, 1039 and 1050). More hellos on a link that is down would cost every node with a dead peer.
+- **The snapshot's entry is pushed, and its blocks need a request.** The link works only toward the holder just then (seeds 1043 and 1049). Pushing blocks without requests is not built.
+
+The bound's model crosses a link in any quarter round, without a hello, so it counts those times.
+
 ## Cost
 
 A relay with one live link among several receives a header in each round. One that has joined a log receives entries that no holder behind it may need, and at most one snapshot for each request whose holder has taken another path.

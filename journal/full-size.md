@@ -244,7 +244,7 @@ The three runs below were at 7450dad1, on 142 machines of 8 cores. Together they
 | gap closed | 37% | 75% | 88% | 92% | **92%** | 92% | 93% | 95% |
 
 The report gives round 22 for the target, on interpolated references. Round 30's target of 85.0 points was reached between rounds 25 and 30.
-The references were trained before this build's changes, by the code of 282405a6.
+The references were trained before this build's changes, by the code of 282405a6. Round 30's `central` was trained again with this build, and scored the same 88.04 points.
 
 | until round 30 | |
 | --- | --- |

@@ -15,7 +15,6 @@ The state of each target. Figures are simulated unless stated, and from a busy m
 | `district` and the real datasets no slower and no lower | All four fleets end 0.1 to 0.9 points above 139a2c3a, on two fresh seeds. The lidar and `deepsense-sites` are 0.4 to 1.0 lower in round 10 | No lower. Those two start more slowly. |
 | At 12,000 nodes and 5M, about 20 steps by round 30 count most of their cohort | 21 or 22 steps, and 16 for position; 46 to 59% of the members count | Met for the steps. Missed for the share. |
 | Any of these with jobs of 2 s: at most 4% less | 0.2 points less, which is under 1%, at 500 nodes with 0.1M; one seed | Met at that size. |
-| 12,000 nodes with an archive: 15 rounds | 94% in round 15 at 500 nodes. In lockstep, 12,000 need 12 steps for 91%; one seed each | Met at 500 nodes. Not run at 12,000 with a network, where it has no margin. |
 | No contribution counts twice | A model-based test of the real sender and receiver passes, and finds three planted bugs ([quorum](quorum-steps.md#evidence-that-no-contribution-counts-twice)) | Met. |
 | One rule for every fleet size | The horizon, the rotation, `is_fleet_large` and the limit from 100 holders on are deleted ([entry size](entry-size.md)) | Met. |
 | The testbed holds 100 nodes of 5M on 8 cores and 32 GiB | With 85 nodes, the median host was 28% busy, and the fullest reached 78% of its memory ([full size](full-size.md#how-to-run-it)) | Not run with 100. |

@@ -56,7 +56,7 @@ All are lockstep runs without a network. The shares use the 0.1M references, so 
 
 | target | measured | verdict |
 | --- | --- | --- |
-| CI passes on any CPU, in 10 minutes | 597 s before the last changes. Shared fleets and compiled tests save about a tenth of the CPU time, and tests were added; not timed on idle cores since ([duration](test-duration.md)). The whole suite ran once without AVX-512, in two parts, and one test needed a lower limit ([kernels](test-kernels.md#the-whole-suite-without-avx-512)) | Not shown for the time. Met for that setting; the two others did not run. |
+| CI passes on any CPU, in 10 minutes | 426 s on 32 idle cores, with the installation ([duration](test-duration.md)). The whole suite ran once without AVX-512, and one test needed a lower limit. With the two other settings, [three tests fail](test-kernels.md#the-whole-suite-with-the-two-other-commands) | Met for the time. Missed for the kernels. |
 | A late or incomplete job never replaces a better model | A fall of 0 points on a real node, from 56; under 2 in the tests ([late jobs](late-jobs.md)) | Met. |
 | State that training changes is handled or refused | 98 points at entry 25 on a real node, from 47 ([module state](module-state.md)) | Met, but a shared mean that is tens of deviations from 0 never arrives. |
 | Single values may be missing | 93.8 without the weakest beam on a real node, from 11; 96.3 with it ([missing values](missing-values.md)) | Met. |

@@ -106,7 +106,7 @@ so their margins may be too small. They are unchanged. The first also passed 12 
 
 ## The whole suite without AVX-512
 
-The tests of `make test` ran once on an AMD EPYC, with AVX-512 off in all five libraries. The two other commands did not run on the whole suite.
+The tests of `make test` ran once on an AMD EPYC, with AVX-512 off in all five libraries.
 
 | directories | commit | result |
 | --- | --- | --- |
@@ -116,3 +116,15 @@ The tests of `make test` ran once on an AMD EPYC, with AVX-512 off in all five l
 The one is `test_shared_running_statistics_reach_those_of_the_activations` with a deviation of 0.02. It scores 53 to 59 on this CPU with the default kernels and all three commands, also at dfbaea23, against a limit of 60.
 The units of format version 5, which it guards against, score 4. That case's limit is now 40, which is weaker.
 The first row precedes most of the changes of learning and of the protocol up to 7450dad1.
+
+## The whole suite with the two other commands
+
+Each ran once at ea2f7450, where all 7,411 tests pass with the default kernels. The first also had `OPENBLAS_CORETYPE=Haswell`. **Three tests fail, and are unchanged.**
+
+| kernels | test | result | limit |
+| --- | --- | --- | --- |
+| AVX2 and `MKL_CBWR=COMPATIBLE` | `test_layer_trains_serves_and_exports[transformer]` | The served score falls by 2.2 points, as at 282405a6. | 2 |
+| | `test_worse_encoder_never_serves_and_undoing_the_change_resumes_the_old_log` | One node's held-out score falls by 6.4. It passes at 282405a6. | 5 |
+| ATen's default and Sandybridge | `test_member_is_retained_after_a_lost_fork_only_if_it_was_taken_on_the_lost_branch[0-expected0]` | The node serves `shared` alone. | `retained` too |
+
+None was traced, so each may be a small margin or a defect that rounding exposes.

@@ -21,7 +21,7 @@ from sheafmesh.storage.types import FloatArray
 from sheafmesh.testbed.deployment import Deployment
 from sheafmesh.testbed.record.schedule import Schedule
 from sheafmesh.testbed.scenario import load_scenario
-from sheafmesh.testbed.scoring import render_test_samples, score_model
+from sheafmesh.testbed.scoring import score_model
 
 PRETRAINING_SCENARIO = Path(__file__).parents[2] / "scenarios/district.toml"
 PRETRAINING_SEED_OFFSET = 1000
@@ -87,7 +87,7 @@ def run_trial(trial: Trial, shard_count: int) -> Result:
             break
         for index in node_weights:
             config = deployment.build_node_config(index)
-            samples = render_test_samples(config, deployment.samples.get_site(index, round_number), trial.seed)
+            samples = deployment.samples.get_evaluation(config, round_number).render_test_samples()
             points.append(score_model(config, models[index], samples).points if index in models else 0.0)
         scores[round_number] = round(float(np.average(points, weights=list(node_weights.values()))), 2)
     fleet.close()

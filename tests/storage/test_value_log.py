@@ -1,6 +1,7 @@
 """A stream's samples are written once, and every crash, fault and reader still sees whole, acknowledged additions."""
 
 import errno
+import fcntl
 import itertools
 import multiprocessing
 import os
@@ -22,6 +23,7 @@ from sheafmesh.storage.sample_ids import format_feedback_id
 from sheafmesh.storage.sources import Source
 from sheafmesh.storage.types import Commit, SampleBatch, SampleSelection
 from sheafmesh.storage.value_log import BLOCK_BYTES
+from sheafmesh.storage.watermark import read_watermark, write_watermark
 from tests.storage.full_disk import fill_disk
 from tests.storage.test_disk import open_store
 from tests.storage.test_io_volume import count_io_bytes, create_rows
@@ -224,22 +226,47 @@ def test_damaged_addition_is_not_taken_for_the_end_of_the_tail(killed_directory,
         open_store(killed_directory)
 
 
-def test_damage_to_the_last_addition_in_a_power_cut_is_logged_and_for_a_large_one_refused(
-    killed_directory, caplog, monkeypatch
+@pytest.mark.parametrize("has_direct_io", [True, False])
+@pytest.mark.parametrize("damaged_bytes", [1, SECTOR_BYTES, BLOCK_BYTES])
+def test_power_cut_with_damage_to_an_acknowledged_addition_is_corruption(
+    tmp_path, monkeypatch, has_direct_io, damaged_bytes
 ):
+    directory, synced, write_bytes = tmp_path / "running", {}, os.pwrite
+
+    def record_sync(descriptor):
+        if (path := get_path(descriptor)).name == WATERMARK_NAME:
+            synced[path.name] = path.read_bytes()
+
+    def refuse_direct_write(descriptor, *arguments):
+        if fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_DIRECT:
+            raise OSError(errno.EINVAL, os.strerror(errno.EINVAL))
+        return write_bytes(descriptor, *arguments)
+
+    monkeypatch.setattr(os, "fdatasync", record_sync)
+    monkeypatch.setattr(os, "pwrite", write_bytes if has_direct_io else refuse_direct_write)
+    with open_store(directory) as store:
+        commit_round(1)(store)
+        for index in range(3):
+            add_rows(index, 1, 10)(store)
+        copy = shutil.copytree(directory, tmp_path / "copy")
+    (copy / WATERMARK_NAME).write_bytes(synced[WATERMARK_NAME])
+    content = bytearray((copy / LOG_NAME).read_bytes())
+    start = content.index(b"sample-000002") // damaged_bytes * damaged_bytes
+    content[start : start + damaged_bytes] = bytes(damaged_bytes)
+    (copy / LOG_NAME).write_bytes(content)
+
+    for open_directory in (open_reader, open_store):
+        with pytest.raises(CorruptStorageError, match="durable transactions"):
+            open_directory(copy)
+
+
+def test_incomplete_addition_above_the_watermark_is_logged_and_discarded(killed_directory, caplog):
     content = (path := killed_directory / LOG_NAME).read_bytes()
     path.write_bytes(content.replace(b"sample-000002", b"sample-999999"))
-    (killed_directory / WATERMARK_NAME).write_bytes(b"")
+    write_watermark(killed_directory, read_watermark(killed_directory) - 1)
     with open_store(killed_directory) as store:
         assert store.manifest.sample_count == 2
         assert "incomplete write" in caplog.text
-        commit_round(2)(store)
-        store.add_samples(*create_rows(10, 1, 80))
-        synced_names = []
-        monkeypatch.setattr(os, "fdatasync", lambda descriptor: synced_names.append(get_path(descriptor).name))
-        store.add_samples(*create_rows(20, 1, 80))
-        store.add_samples(*create_rows(30, 30, 190))
-        assert synced_names == [LOG_NAME, LOG_NAME, WATERMARK_NAME]
 
 
 def test_copy_is_one_file_with_the_tail_and_replaces_a_killed_nodes_files(killed_directory, tmp_path):
@@ -402,4 +429,4 @@ def test_single_labels_on_a_full_store_are_written_about_once(tmp_path):
         for _ in range(60):
             write_round(100)
         written_bytes = count_io_bytes(lambda: [write_round(1) for _ in range(5)], "write_chars")
-    assert written_bytes < 1.75 * 5 * readings.nbytes
+    assert written_bytes < 5 * (1.75 * readings.nbytes + len(readings) * SECTOR_BYTES)  # With the watermarks.

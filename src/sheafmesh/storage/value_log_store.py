@@ -44,8 +44,6 @@ logger = logging.getLogger(__name__)
 MAX_ADDITION_BYTES, MAX_TAIL_ROW_COUNT = 2**22, 1024
 # The reserve takes four times a commit's bytes. Under random ids, a row and its eviction can change four pages.
 TAIL_COMMIT_BYTES_PER_ROW = schema.PAGE_BYTES
-# A sync of the watermark writes one block, which is a small part of an addition of this size.
-MIN_WATERMARKED_BYTES = 2**16
 
 
 class ValueLogStore(Store, ABC):
@@ -144,7 +142,7 @@ class ValueLogStore(Store, ABC):
         self.manifest, self._last_addition_number = manifest, number
         self._tail_row_count += len(addition.values)
         self._tail_bytes += addition.stop - addition.offset
-        self._write_watermark(syncs_file=addition.stop - addition.offset >= MIN_WATERMARKED_BYTES)
+        self._write_watermark()
 
     def _read_tail(self, manifest: schema.Manifest) -> list[Addition]:
         tail = super()._read_tail(manifest)
@@ -204,8 +202,8 @@ class ValueLogStore(Store, ABC):
         self._reserve.allocate_space()
         return True
 
-    def _write_watermark(self, syncs_file: bool = True) -> None:
+    def _write_watermark(self) -> None:
         try:
-            write_watermark(self._path.parent, self.manifest.transaction_count, syncs_file)
+            write_watermark(self._path.parent, self.manifest.transaction_count)
         except OSError as error:  # The transaction is durable, and the previous watermark remains a lower bound.
             logger.warning("cannot write %s: %s", WATERMARK_FILENAME, error)

@@ -69,5 +69,7 @@ def test_layer_trains_serves_and_exports(layer, tmp_path):
     assert after > before + 10
     np.testing.assert_allclose(outputs, expected, atol=1e-5)
     np.testing.assert_allclose(exported["beam"], expected, atol=1e-4)
-    served_before, served_after = (score_model(config, results[i].model, test_samples).points for i in (0, -1))
+    # On 500 rows, the sampling error of the difference is over half of MAX_LOSS_POINTS.
+    score_samples = render_samples(config, 5000, seed=1)
+    served_before, served_after = (score_model(config, results[i].model, score_samples).points for i in (0, -1))
     assert served_after > served_before - MAX_LOSS_POINTS

@@ -15,6 +15,7 @@ from sheafmesh.model import served_head
 from sheafmesh.node.definition import get_layouts
 from sheafmesh.node.readiness import Readiness
 from sheafmesh.sync.bound import compute_reconvergence_bound_rounds
+from sheafmesh.testbed.checkers.regression import MAX_LOSS_POINTS
 from sheafmesh.testbed.scoring import score_model
 from tests.node.rollout_fleet import TRAINED_ROUND, Fleet
 from tests.sync.log.support import block_downloads
@@ -55,15 +56,26 @@ def test_better_encoder_replaces_the_old_one_on_all_nodes_despite_restarts(fleet
         assert {int(key.split("/")[1]) for key in records if key.startswith(SLOT_RECORD_PREFIX)} == slots.keys()
 
 
+def score_large_nodes(fleet):
+    """Return each large node's score on 2,000 new rows, and the mean of their scores on about 30 held-out rows each."""
+    hosts, render_samples = fleet.hosts[:3], fleet.simulation.deployment.samples.render_validation_samples
+    scores = [score_model(host.config, host.node.served.model, render_samples(host.index, 0, 2000)) for host in hosts]
+    return [score.points for score in scores], np.mean([host.get_status().held_out_score for host in hosts])
+
+
 def test_worse_encoder_never_serves_and_undoing_the_change_resumes_the_old_log(fleet):
     narrow = replace(fleet.encoders["radar"], arguments={"hidden_sizes": [1]})
-    old_scores = [host.get_status().held_out_score for host in fleet.hosts[:3]]
+    old_scores, old_held_out_score = score_large_nodes(fleet)
     for host in fleet.hosts:
         fleet.restart_node(host, radar=narrow)
-    fleet.run_rounds(25)
+    for _ in range(25):
+        fleet.run_rounds(1)
+        assert [host.node.served.sources for host in fleet.hosts] == [(Source.RETAINED,)] * len(fleet.hosts)
 
     assert all(rollout.gain < -5 for rollout in fleet.get_rollouts())
-    assert [host.get_status().held_out_score for host in fleet.hosts[:3]] == pytest.approx(old_scores, abs=5)
+    scores, held_out_score = score_large_nodes(fleet)
+    assert scores == pytest.approx(old_scores, abs=MAX_LOSS_POINTS)
+    assert held_out_score == pytest.approx(old_held_out_score, abs=5)
 
     for host in fleet.hosts:
         fleet.restart_node(host)

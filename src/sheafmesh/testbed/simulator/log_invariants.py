@@ -66,7 +66,7 @@ class LogInvariants(Observer):
         self._paths: defaultdict[tuple[int, int], PathMtu] = defaultdict(PathMtu)
         self._first_training_times: dict[str | None, float] = {}
         self._sum_receivers: dict[ObjectKey, int] = {}
-        self._sum_weights: dict[tuple[int, int], int] = {}  # By receiver and grant id.
+        self._received_sums: dict[tuple[int, int], tuple[int, _Credit]] = {}  # Weights, by receiver and grant id.
         self._released_grants: set[tuple[int, int]] = set()
         self._served: defaultdict[str, list[tuple[float, str, EncoderStatus]]] = defaultdict(list)
 
@@ -130,9 +130,16 @@ class LogInvariants(Observer):
                 self._observe_chunk(sender, receiver, message, mesh_time, time)
             elif isinstance(message, Release) and (sender, message.grant_id) not in self._released_grants:
                 self._released_grants.add((sender, message.grant_id))
-                sensor, weight = self._sensors[message.modality], self._sum_weights.get((sender, message.grant_id), 0)
-                self._spend_credit(sender, sensor, weight, time)
-                self._credits[receiver, sensor].append(_Credit(time, weight))
+                self._observe_release(sender, receiver, message, time)
+
+    def _observe_release(self, sender: int, receiver: int, release: Release, time: float) -> None:
+        """What has expired of the sum's own credit covers its release. That part is stale, so it is not returned."""
+        sensor = self._sensors[release.modality]
+        weight, credit = self._received_sums.get((sender, release.grant_id), (0, _Credit(time, 0)))
+        if self._is_expired(credit, time):
+            weight -= credit.weight
+        self._spend_credit(sender, sensor, weight, time)
+        self._credits[receiver, sensor].append(_Credit(time, weight))
 
     def _observe_chunk(self, sender: int, receiver: int, chunk: Chunk, mesh_time: float, time: float) -> None:
         kind = chunk.key[0]
@@ -142,9 +149,10 @@ class LogInvariants(Observer):
         content, grant = self._assemble_object(sender, chunk), (receiver, chunk.key[1])
         if content is not None and kind is Kind.SUM and grant not in self._released_grants:
             factors = decode_sum_body(content).factors
-            self._sum_weights[grant] = weight = factors.weight if factors else 0
-            self._spend_credit(sender, sensor, weight, time)
-            self._credits[receiver, sensor].append(_Credit(time, weight))
+            credit = _Credit(time, factors.weight if factors else 0)
+            self._received_sums[grant] = credit.weight, credit
+            self._spend_credit(sender, sensor, credit.weight, time)
+            self._credits[receiver, sensor].append(credit)
         elif content is not None and kind is Kind.ENTRY:
             entry = Entry.decode(content)
             if entry.fields.sequencer == sender_id and self._is_new_entry(entry, mesh_time, time):
@@ -194,15 +202,17 @@ class LogInvariants(Observer):
 
     def _spend_credit(self, index: int, sensor: str, weight: int, time: float) -> None:
         credits = self._credits[index, sensor]
-        oldest_time = time - self._deployment.scenario.max_stale_rounds - CREDIT_SLACK_ROUNDS
         while credits and weight:
-            spent = min(weight, credits[0].weight) if credits[0].time >= oldest_time else 0
+            spent = 0 if self._is_expired(credits[0], time) else min(weight, credits[0].weight)
             weight, credits[0].weight = weight - spent, credits[0].weight - spent
             if weight or not credits[0].weight:
                 credits.popleft()
         if weight:
             node_id = self._deployment.node_ids[index]
             self._add_failure("double_count", time, f"{node_id} passed on {weight} more {sensor} weight than it got")
+
+    def _is_expired(self, credit: _Credit, time: float) -> bool:
+        return credit.time < time - self._deployment.scenario.max_stale_rounds - CREDIT_SLACK_ROUNDS
 
     def _add_failure(self, kind: str, time: float, detail: str) -> None:
         self.failures.append(f"{kind}: at time {time:.2f}, {detail}")

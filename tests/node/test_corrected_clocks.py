@@ -6,6 +6,7 @@ import pytest
 
 from sheafmesh.mesh.refusals import RefusalError
 from sheafmesh.node.ledger import UpdateLedger
+from sheafmesh.node.rounds import _SKIP_INTERVAL_ROUNDS
 from sheafmesh.testbed.record.monitors import OrderingMonitor
 from sheafmesh.testbed.simulator.observer import Observer
 from tests.sync.log import support
@@ -133,9 +134,9 @@ def test_no_update_of_a_lower_round_is_admitted_after_the_time_has_gone_back(cur
 def test_round_lead_admits_no_update_twice_out_of_order_or_stale():
     ledger = UpdateLedger(4, None)
     ledger.admit_update("a", "sheaf", 100, 100)
-    ledger.set_lead_end_round("a", 41 + 8 * 60)
+    ledger.set_lead_end_round("a", 41 + _SKIP_INTERVAL_ROUNDS * 60)
     ledger.admit_update("a", "sheaf", 41, 41)
-    ledger.set_lead_end_round("a", 41 + 8 * 70)
+    ledger.set_lead_end_round("a", 41 + _SKIP_INTERVAL_ROUNDS * 70)
 
     for update_round, reason in ((41, "order"), (40, "order"), (36, "stale"), (43, "stale")):
         with pytest.raises(RefusalError) as error:

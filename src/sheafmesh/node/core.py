@@ -434,6 +434,8 @@ class Node:
         if self.served:
             self._lateness.start_job(now)
         served_logs = self._readiness.get_served_logs(now)._replace(snapshots=self._snapshots.downloads)
+        if self.log_engine:
+            self.log_engine.max_clock_lead_rounds = self._readiness.compute_max_clock_lead_rounds()
         job = JobInput(
             self._job_round,
             self._engine.start_training(time),
@@ -518,7 +520,7 @@ class Node:
         if self._phase is not _Phase.TRAINED or now < self._get_commit_time():
             return None
         current_round = max(0, floor(self._advance_time(now)))
-        if self._has_first_job_missed_activation(current_round):
+        if self._has_first_job_missed_activation(now):
             self._phase = _Phase.REPEATING
             return None
         self._readiness.detect_isolation(now)
@@ -564,11 +566,16 @@ class Node:
             return commit_time
         return max(commit_time, self._clock.get_seconds(self.log_engine.get_switch_time()))
 
-    def _has_first_job_missed_activation(self, current_round: int) -> bool:
-        """A first job takes the round of its commit, and no other job runs in that round."""
+    def _has_first_job_missed_activation(self, now: float) -> bool:
+        """A first job takes the round of its commit, and no other job runs in that round.
+
+        That round precedes the job's own if a neighbour has corrected a fast clock.
+        """
         if self._committed_result or self._resumed_model or not self.log_engine:
             return False
-        return current_round == self._result.round + 1 and self.log_engine.has_missed_activation(current_round)
+        time = self._clock.get_time(now)
+        serving_round = floor(time - self._readiness.compute_max_clock_lead_rounds())
+        return floor(time) <= self._result.round + 1 and self.log_engine.has_missed_activation(serving_round)
 
     def _is_pin_waiting(self) -> bool:
         """After a failed commit, only a job's commit has all the changes that the disk lacks."""

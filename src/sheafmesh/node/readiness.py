@@ -209,6 +209,16 @@ class Readiness:
         deadline = min(self._boot_seconds + self._timeout_seconds, self._get_cut_off_time())
         return max(self._clock.get_seconds(0), -inf if is_time_known or self._is_cut_off else deadline)
 
+    def compute_max_clock_lead_rounds(self) -> float:
+        """Return how far an unconfirmed clock may be ahead of mesh time, or 0 if it may activate entries.
+
+        An activation cannot be undone. A wall clock that shows more than a restart's downtime since the last confirmed
+        round may be fast, so only the time since the boot counts until a neighbour confirms it.
+        """
+        downtime_rounds = self._clock.get_time(self._boot_seconds) - self._clock.confirmed_round
+        is_trusted = self._clock.is_confirmed or not self._has_peers() or self._is_short_downtime(downtime_rounds)
+        return 0.0 if is_trusted else downtime_rounds
+
     def get_encoder_statuses(self, now: float) -> dict[str, EncoderStatus]:
         """Return the engine's statuses. With peers, `is_in_sync` needs a verified encoder and clock, and a link."""
         statuses = self._engine.get_status()
@@ -512,8 +522,11 @@ class Readiness:
         """Return whether the fleet cannot have advanced much between the disk's last round and this boot."""
         if self._stored_round is None:
             return self._compute_disk_age() < 1
+        return self._is_short_downtime(self._compute_disk_age())
+
+    def _is_short_downtime(self, downtime_rounds: float) -> bool:
         process_start_rounds = READINESS.process_start_seconds / self._config.fleet.round_seconds
-        return self._compute_disk_age() <= READINESS.max_downtime_rounds + process_start_rounds
+        return downtime_rounds <= READINESS.max_downtime_rounds + process_start_rounds
 
     def _compute_disk_age(self) -> float:
         """Return the rounds from the disk's last round, or from the epoch for an empty disk, to this boot.

@@ -12,9 +12,11 @@ from collections.abc import Mapping
 from math import ceil, floor, inf
 
 from sheafmesh.mesh.clock import MeshClock
+from sheafmesh.sync.log.parameters import ACTIVATION
 
-# A skipped round leaves the served encoders one entry behind, so all nodes skip the same few rounds.
-_SKIP_INTERVAL_ROUNDS = 8
+# A skipped round leaves the served encoders one entry behind, so all nodes skip the same few rounds. Each follows a
+# multiple of the activation period, so no node skips an activation.
+_SKIP_INTERVAL_ROUNDS = 2 * ACTIVATION.period_rounds
 _CONFIRMED_ROUND_RECORD = "confirmed_round"
 _MESH_ROUND_RECORD = "mesh_round"
 

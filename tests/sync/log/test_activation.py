@@ -196,6 +196,36 @@ def test_restarted_holder_serves_the_same_weights_at_the_end_of_each_round():
         assert host.node._committed_result
 
 
+@pytest.mark.parametrize("outage_rounds", [0, 4], ids=["linked", "cut_off"])
+def test_holder_that_boots_with_a_fast_clock_activates_nothing_early(outage_rounds):
+    """The holder that is cut off commits future round numbers, so it later skips some rounds."""
+    simulation, index = create_mature_fleet()
+    host = simulation.hosts[index]
+    host.kill_process()
+    host.clock_offset_seconds = 3600
+    host.start_process()
+    if outage_rounds:
+        isolate_holder(simulation, index)
+        run_round(simulation, MATURE_ROUND + outage_rounds)
+        statuses = get_encoder_statuses(simulation)
+        assert host.node._committed_result
+        assert statuses[index].entry_index <= statuses[1].entry_index
+        simulation.blocked_links.clear()
+        run_round(simulation, MATURE_ROUND + outage_rounds + 2)
+    assert list_unequal_rounds(simulation, 2 * MAX_DELAY_ROUNDS) == []
+    assert host.node._committed_result
+
+
+def test_log_without_a_delay_does_not_advance_the_switch_of_another_log():
+    """The lidar's log has one holder, so its entries have no delay."""
+    simulation = create_line(["camera", "camera", "camera+lidar"])
+    for time in np.arange(MATURE_ROUND + 1, MATURE_ROUND + 5, 0.1):
+        simulation.run_until(time)
+        assert count_copies(simulation) == 1
+    lidar_status = get_encoder_statuses(simulation, "lidar")[2]
+    assert lidar_status.entry_index == lidar_status.trained_index
+
+
 def test_holders_switch_together_and_report_the_entry_that_they_serve():
     simulation, index = create_mature_fleet()
     set_job_rounds(simulation, index, 0.5)

@@ -69,6 +69,8 @@ class LogEngine:
         self._unneeded_sensors: frozenset[str] = frozenset()
         self.kept_entry_ids: Mapping[str, EntryId] = {}
         """The job's `TrainingResult.kept_entry_ids`. Set them before `finish_training`."""
+        self.max_clock_lead_rounds = 0.0
+        """How far the mesh time may be ahead of the other holders'. Set it before `start_training`."""
         self._forecast = JobForecast()
         self._time = time
         self._training_start_time = time
@@ -162,7 +164,7 @@ class LogEngine:
     def start_training(self, time: float, is_resumed: bool = False) -> Callable[[], Mapping[str, FloatArray]]:
         self._advance_time(time)
         self._training_start_time, self._had_peers = time, self._channel.port.has_peers()
-        serving_round = -inf if is_resumed else self._forecast.choose_serving_round(time)
+        serving_round = -inf if is_resumed else self._forecast.choose_serving_round(time - self.max_clock_lead_rounds)
         self._unneeded_sensors = frozenset(name for name, holder in self._holders.items() if not holder.needs_update())
         functions = {sensor: holder.start_replay(serving_round) for sensor, holder in self._holders.items()}
 
@@ -249,9 +251,9 @@ class LogEngine:
         self.snapshots.update_streams(time)
 
     def get_switch_time(self) -> float:
-        """Return when the holders commit the last job's weights. One change that has no delay ends that wait."""
+        """Return when the holders commit the last job's weights. One commit has all logs, so the latest one decides."""
         switch_times = (served.switch_time for served in self._served.values())
-        return min((time for time in switch_times if time is not None), default=-inf)
+        return max((time for time in switch_times if time is not None), default=-inf)
 
     def has_missed_activation(self, round_number: int) -> bool:
         """Return whether the last job's chains have a later entry that is active in that round."""

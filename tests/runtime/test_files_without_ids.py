@@ -123,6 +123,8 @@ def test_further_npy_file_extends_the_samples_of_its_source(tmp_path, monkeypatc
         assert "Stored 10 " in ingest_files("position", "blockage")
         assert "10 stored samples gained" in ingest_files("position", "blockage", "beam")
         assert "10 were already there" in ingest_files("position", "blockage", "beam")
+        np.save(tmp_path / "position.npy", create_rows(range(10))["position"][::-1])
+        assert "is a sorted or filtered copy" in ingest_files("position", "blockage", "beam")
 
 
 def test_client_of_release_0_4_0_is_refused_before_it_sends_rows(config):

@@ -43,10 +43,11 @@ def test_both_ends_serve_a_common_entry_within_the_bound_of_a_heal(outage_fracti
         for round_number in range(HEAL_ROUND, HEAL_ROUND + heal.bound_rounds + 1):
             simulation.run_until(round_number)
             near, *_, far = get_encoder_statuses(simulation).values()
-            near_hashes.add(near.trained_hash)
-            far_hashes.add(far.trained_hash)
+            near_hashes |= {("trained", near.trained_hash), ("served", near.entry_hash)}
+            far_hashes |= {("trained", far.trained_hash), ("served", far.entry_hash)}
 
-        assert near_hashes & far_hashes, f"seed {seed} has two branches after bound_rounds = {heal.bound_rounds}"
+        common_kinds = {kind for kind, _ in near_hashes & far_hashes}
+        assert common_kinds == {"trained", "served"}, f"seed {seed} has two branches after {heal.bound_rounds} rounds"
 
 
 @pytest.mark.usefixtures("random_updates")

@@ -1,6 +1,9 @@
 """A logger may rewrite one path with each recording, and `ingest` needs no option for that."""
 
+import re
 from contextlib import nullcontext
+from itertools import count
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -63,6 +66,70 @@ def test_each_recording_at_a_path_can_repeat_grow_and_roll(config, monkeypatch, 
             assert "Stored 10 " in ingest_rows(slice(start + 5, start + 30), "--first-row-index=5").stdout
 
     assert list_stored_rows(config) == [row for row in range(90) if row % 30 != 9]
+
+
+class LoggerModel:
+    """A logger whose recordings start with a stop, in which all rows equal row 0. It knows each row that it wrote."""
+
+    def __init__(self, seed):
+        self.rng, self.new_rows, self.file_numbers = np.random.default_rng(seed), count(1), count()
+        self.earlier_rows, self.rows, self.options = [], [], []
+
+    def write_file(self, is_replaced):
+        """The replaced files remain, so that none shares an inode with a later one."""
+        if is_replaced and Path("log.npz").exists():
+            Path("log.npz").rename(f"{next(self.file_numbers)}.npz")
+        return ingest_rows(self.rows, *self.options)
+
+    def add_rows(self):
+        is_parked = not any(self.rows) and self.rng.random() < 0.6
+        self.rows = self.rows + [0 if is_parked else next(self.new_rows) for _ in range(self.rng.integers(1, 9))]
+
+    def start_recording(self):
+        self.earlier_rows += self.rows
+        self.rows, self.options = [0] * self.rng.choice([2, 9]), []
+        self.add_rows()
+        if self.write_file(is_replaced=True).exit_code:
+            self.options = [f"--source=drive-{next(self.file_numbers)}", "--equal-rows=store"]
+            assert self.write_file(is_replaced=False).exit_code == 0
+
+    def continue_recording(self):
+        """Repeat or grow the file, in place or as `rsync` does. Only that can be refused, in the first stop."""
+        is_replaced, was_parked = self.rng.random() < 0.5, not any(self.rows)
+        if self.rng.random() < 0.7:
+            self.add_rows()
+        if (result := self.write_file(is_replaced)).exit_code:
+            assert is_replaced and was_parked
+            self.options = [re.search(r"--source=\w+", result.stderr)[0]]
+            assert self.write_file(is_replaced=False).exit_code == 0
+
+
+@pytest.mark.parametrize(("seed", "is_running"), [*((seed, False) for seed in range(8)), (8, True)])
+def test_node_holds_each_row_of_recordings_that_start_with_a_stop(config, monkeypatch, seed, is_running):
+    monkeypatch.setattr(client, "MAX_SAMPLE_ROWS", 7)
+    model = LoggerModel(seed)
+    with NodeProcess(config) if is_running else nullcontext():
+        for step_index in range(10):
+            model.start_recording() if not step_index or model.rng.random() < 0.5 else model.continue_recording()
+            assert list_stored_rows(config) == model.earlier_rows + model.rows
+
+
+@pytest.mark.parametrize("is_running", [False, True], ids=["stopped", "running"])
+def test_recording_that_replaces_a_file_of_equal_rows_is_refused(config, monkeypatch, is_running):
+    monkeypatch.setattr(client, "MAX_SAMPLE_ROWS", 7)
+    with NodeProcess(config) if is_running else nullcontext():
+        ingest_rows([0] * 10)
+        Path("log.npz").rename("earlier.npz")
+        for rows in ([0] * 5, [0] * 10, [0] * 10 + [1, 2]):
+            assert "the file has replaced the one" in ingest_rows(rows).stderr
+        assert "Stored 12 " in ingest_rows(rows, "--source=second", "--equal-rows=store").stdout
+
+
+def test_recording_that_starts_like_one_before_the_latest_at_its_path_is_refused(config):
+    for rows in ([5, 6], [0] * 10, [7, 8]):
+        assert ingest_rows(rows).exit_code == 0
+
+    assert "--source NAME" in ingest_rows([0] * 10 + [1, 2]).stderr
 
 
 def test_later_recording_gains_a_sensor(config):

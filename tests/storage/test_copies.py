@@ -47,6 +47,37 @@ def test_copy_in_another_precision_is_refused(dtype, convert_values, rows, delet
         assert store.add_samples(source, copy).sample_count == sample_count + len(rows)
 
 
+@pytest.mark.parametrize(
+    "convert_values",
+    [np.vectorize(lambda value: float(f"{value:.3g}")), lambda values: np.float32(values.round(1)), np.float16],
+    ids=["3 digits", "1 decimal in float32", "float16"],
+)
+@pytest.mark.parametrize("is_original_first", [True, False])
+@pytest.mark.parametrize("deleted_rows", [np.r_[:190], np.r_[150]], ids=["most deleted", "one deleted"])
+def test_coarsely_rounded_copy_is_refused(convert_values, is_original_first, deleted_rows):
+    store, files = MemoryStore(), [build_file(POSITIONS), build_file(convert_values(POSITIONS))]
+    first, second = files if is_original_first else files[::-1]
+    store.add_samples(Source("drive"), first)
+    delete_rows(store, deleted_rows)
+
+    for send_rows in (store.check_rows, store.add_samples):
+        with pytest.raises(AmbiguousSampleError, match="another precision"):
+            send_rows(Source("copy"), second)
+
+    for source in (Source("new", equal_rows="store"), Source("new")):
+        assert store.add_samples(source, second).sample_count == 400 - len(deleted_rows)
+
+
+@pytest.mark.parametrize("is_parked", [False, True])
+def test_recording_with_fewer_digits_is_new_if_it_is_parked_or_has_other_labels(is_parked):
+    store, positions = MemoryStore(), 0.52 + 1e-4 * POSITIONS if is_parked else POSITIONS
+    store.add_samples(Source("monday"), batch := build_file(positions))
+    delete_rows(store, [3])
+    labels = batch.labels if is_parked else {"beam": 2 * batch.labels["beam"]}
+
+    assert len(store.add_samples(Source("tuesday"), SampleBatch({"position": positions.round(2)}, labels)).added) == 200
+
+
 @pytest.mark.parametrize("corrections", [([7], []), ([], [7])], ids=["deletion", "relabelling"])
 def test_copy_in_another_precision_is_refused_after_a_wipe(tmp_path, corrections):
     add_rows(config := build_config(tmp_path), Source("drive"), batch=build_file(POSITIONS))

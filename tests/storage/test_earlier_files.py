@@ -1,14 +1,16 @@
 """Files that an earlier release has stored lose no row and restore none."""
 
 import shutil
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from sheafmesh.migrations.database import open_store, open_store_reader
-from sheafmesh.runtime.ingestion import open_node
+from sheafmesh.runtime.ingestion import SampleFile, add_file_samples, open_node
 from sheafmesh.runtime.samples.batches import validate_samples
+from sheafmesh.runtime.samples.file_sources import list_fallback_sources
 from sheafmesh.storage.disk import DiskStore
 from sheafmesh.storage.errors import AmbiguousSampleError, SampleConflictError
 from sheafmesh.storage.fingerprints import hash_values
@@ -119,11 +121,37 @@ def test_log_pairs_full_sweeps_before_the_samples_whose_partial_sweep_was_discar
         np.testing.assert_equal(store.load_samples().labels["beam"], batch.labels["beam"][1:])
 
 
-def test_joined_copies_of_an_earlier_file_are_skipped(config):
+@pytest.mark.parametrize("sensor", ["discrete", "parked"])
+@pytest.mark.parametrize("is_linked", [False, True])
+@pytest.mark.parametrize("is_in_parts", [False, True])
+def test_skipping_loses_no_new_row_of_a_growing_log(config, sensor, is_linked, is_in_parts):
+    def add_samples(source, batch, _):
+        ingest_in_parts(store, config, arrays, source) if is_in_parts else store.add_samples(source, batch)
+
+    store_under_version_3(config, record_log(30, sensor), [3, 25])
+    source, batch = validate_samples(config, arrays := record_log(60, sensor), Source("log", equal_rows="skip"))
+    file = SampleFile("log", source, batch, list_fallback_sources(source, ["log"], batch))
+
+    with open_store(config) as store:
+        if is_linked:
+            ingest_in_parts(store, config, record_log(30, sensor), source)
+        with pytest.raises(AmbiguousSampleError, match="--skip-rows=N --equal-rows=store"):
+            add_file_samples(SimpleNamespace(add_samples=add_samples), file, restore_deleted=False)
+        add_samples(Source("log", equal_rows="store", skipped_row_count=30), batch, False)
+        stored = store.load_samples()
+
+    expected = [np.delete(array, [3, 25], axis=0) for array in arrays.values()]
+    assert list_rows(stored.inputs["position"], stored.labels["beam"].argmax(axis=1)) == list_rows(*expected)
+
+
+def test_joined_copies_of_an_earlier_file_are_skipped_once_declared(config):
     store_under_version_3(config, arrays := record_log(30, "parked"), [3, 25])
     joined = {name: np.concatenate([array, array]) for name, array in arrays.items()}
 
     with open_store(config) as store:
+        with pytest.raises(AmbiguousSampleError, match=r"row 30: .* --skip-rows=N"):
+            store.add_samples(*validate_repeated_samples(config, joined))
+        assert store.add_samples(*validate_samples(config, joined, Source("joined", 0, "store", 60))).sample_count == 28
         assert store.add_samples(*validate_repeated_samples(config, joined)).sample_count == 28
 
 

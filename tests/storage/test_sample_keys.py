@@ -191,6 +191,8 @@ class KeyModel:
         """Overwrite the file and ingest it without options. The earlier recording remains under its source's id."""
         if self.sensor != "continuous" or not recording.source or recording.source.first_row_index:
             return
+        if not recording.source.name.startswith("file:"):  # A source's id is no path.
+            return
         numbers = self.measure_rows()
         if self.has_comparable_rows(recording.numbers, numbers):
             path, batch = recording.source.name, self.build_batch(numbers)
@@ -223,6 +225,17 @@ class KeyModel:
         assert "--equal-rows=skip" in self.read_refusal(source, numbers)
         for options in (replace(source, equal_rows="skip"), source):
             self.send_rows(options, self.build_batch(numbers))
+
+    def send_rounded_copy(self, recording):
+        """Send the file with two decimals under another name. Its stored rows show a copy of a corrected source."""
+        numbers, source = recording.numbers, recording.source
+        comparable = [number for number in numbers if number in self.stored and number % 7]
+        if self.sensor != "continuous" or not source or len(comparable) < 4 or self.corrected.isdisjoint(numbers):
+            return
+        batch = self.build_batch(numbers)
+        copy = SampleBatch({"position": batch.inputs["position"].round(2)}, batch.labels)
+        with self.open_store() as store, pytest.raises(AmbiguousSampleError, match="another precision"):
+            store.add_samples(replace(self.create_source(), first_row_index=source.first_row_index), copy)
 
     def restore_rows(self, recording):
         """Correct some deleted rows in their file, and store all of them again."""
@@ -302,6 +315,8 @@ class KeyModel:
         other_steps += [self.delete_samples, self.relabel_samples, self.lose_store] * 2
         step = self.choose_item(file_steps + other_steps)
         step(self.choose_item(self.recordings)) if step in file_steps else step()
+        for recording in self.recordings if step == self.lose_store else self.recordings[-1:]:
+            self.send_rounded_copy(recording)
         return step.__name__
 
     def check_state(self):

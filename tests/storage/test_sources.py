@@ -77,19 +77,13 @@ def test_stream_of_files_leaves_bounded_tables(monkeypatch):
         ({"equal_rows": "resume"}, "pass --skip-rows=N"),
         ({"name": "a", "first_row_index": -1}, "--first-row-index = -1"),
         ({"equal_rows": "keep"}, "--equal-rows = 'keep'"),
+        ({"name": "a", "file_id": 2**63}, "file_id = 9223"),
         ({"name": ""}, "--source = ''"),
     ],
 )
 def test_invalid_options_are_named(fields, message):
     with pytest.raises(InputError, match=message):
         Source(**fields).check_name()
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/new-recording-repeats-earlier-file.md")
-def test_new_recording_that_starts_with_the_whole_earlier_file_keeps_its_first_rows():
-    store, source = MemoryStore(), Source("drive")
-    store.add_samples(source, build_file([0] * 40))
-    assert store.add_samples(source, build_file([0] * 40 + list(range(1, 101)))).sample_count == 180
 
 
 @pytest.mark.parametrize(("first_number", "first_row_index"), [(15, 25), (19, 29), (10, 20)])

@@ -617,6 +617,8 @@ def _encode_source(source: Source, start: int) -> str:
         }
     if source.replaced_name is not None:
         parameters["replaced_source"] = source.replaced_name
+    if source.file_id:
+        parameters |= {"file_id": source.file_id, "first_differing_index": source.first_differing_index}
     return f"&{urlencode(parameters)}"
 
 

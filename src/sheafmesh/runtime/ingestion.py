@@ -21,7 +21,7 @@ from sheafmesh.runtime.client import NodeClient, NodeRequestError
 from sheafmesh.runtime.daemon.recovery_file import RecoveryFile
 from sheafmesh.runtime.node_location import connect_verified, find_remote_node
 from sheafmesh.runtime.samples.batches import summarize_receipt, validate_labels, validate_samples
-from sheafmesh.runtime.samples.file_sources import list_fallback_sources, list_path_names
+from sheafmesh.runtime.samples.file_sources import add_file_id, list_fallback_sources, list_path_names
 from sheafmesh.runtime.samples.files import ArraySpecification, read_array_files
 from sheafmesh.runtime.samples.merged_classes import encode_label_ids, find_label_ids
 from sheafmesh.runtime.samples.normalized_powers import mark_normalized_labels
@@ -69,15 +69,18 @@ def read_sample_files(
             raise InputError(
                 f"--source, --first-row-index and --skip-rows describe one file, but got {files[0].name} and {name}"
             )
-        file_source, path_names = source, []
+        file_source, file_paths = source, []
         if source.name is None and "id" not in arrays:
             # `name` is one path, or lists all `.npy` files.
             file_paths = [path for path in paths if str(path) == name]
-            path_names = list_path_names(file_paths or [path for path in paths if path.suffix.lower() == ".npy"])
-            file_source = replace(source, name=path_names[0])
+            file_paths = file_paths or [path for path in paths if path.suffix.lower() == ".npy"]
+            file_source = replace(source, name=list_path_names(file_paths)[0])
         with prefix_input_errors(name):
             keys, batch = validate_samples(config, arrays, file_source)
-        fallback_sources = list_fallback_sources(file_source, path_names, batch) if path_names else []
+        fallback_sources = []
+        if file_paths:
+            keys = add_file_id(file_source, min(file_paths), batch)
+            fallback_sources = list_fallback_sources(keys, list_path_names(file_paths), batch)
         files.append(SampleFile(name, keys, batch, fallback_sources))
         _log_incomplete_values(name, arrays, batch)
     return files

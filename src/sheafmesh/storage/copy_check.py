@@ -136,19 +136,22 @@ class CopyCheck:
         if history.id_hash is None:
             stored = self._codec.decode_sample(schema.load_sample_row(self._connection, history.sequence)[1])
             known_readings = hash_rounded_readings(stored, history.inputs)
-            has_equal_labels = self._compare_labels(row.sample, stored, history)
+            has_equal_labels = compare_labels(row.sample, stored, history, self._codec)
         elif not known_readings and rounded_readings == row.readings:  # Integers have no other precision.
             known_readings = history.inputs
         is_exact = bool(_compare_hashes(row.readings, history.inputs))
         is_equal = is_exact or _compare_hashes(rounded_readings, known_readings)
         return _Comparison(row, history, rounded_readings, is_exact, is_equal, has_equal_labels)
 
-    def _compare_labels(self, sample: StoredSample, stored: StoredSample, history: SampleHistory) -> bool | None:
-        """Return whether the uncorrected labels that both have are equal, or None if there are none."""
-        tasks = (sample.labels.keys() & stored.labels.keys()) - history.label_versions.keys()
-        if not tasks:
-            return None
-        return all(self._codec.are_labels_equal(task, stored.labels[task], sample.labels[task]) for task in tasks)
+
+def compare_labels(
+    sample: StoredSample, stored: StoredSample, history: SampleHistory, codec: LabelCodec
+) -> bool | None:
+    """Return whether the uncorrected labels that both have are equal, or None if there are none."""
+    tasks = (sample.labels.keys() & stored.labels.keys()) - history.label_versions.keys()
+    if not tasks:
+        return None
+    return all(codec.are_labels_equal(task, stored.labels[task], sample.labels[task]) for task in tasks)
 
 
 def _compare_hashes(first: ReadingHashes, second: ReadingHashes) -> bool | None:
@@ -184,9 +187,14 @@ def _select_distinct_rows(comparisons: Iterable[_Comparison]) -> list[Row]:
 def _check_precision(copied_rows: Iterable[_Comparison]) -> None:
     """Raise unless all rows are exact copies, which `equal_rows` decides."""
     if rounded := next((item for item in copied_rows if not item.is_exact), None):
-        raise AmbiguousSampleError(
-            rounded.row.number,
-            f"it and the adjacent rows equal those of the source {format_source_id(rounded.history.source_id)} except "
-            "in the last digits, so the file may be a copy in another precision; ingest the original file or only the "
-            "new rows, or pass --equal-rows=store if the rows are new measurements",
-        )
+        raise build_precision_error(rounded.row.number, rounded.history.source_id)
+
+
+def build_precision_error(row_number: int, source_id: int) -> AmbiguousSampleError:
+    """Return the refusal of a file that repeats `source_id` in another precision."""
+    return AmbiguousSampleError(
+        row_number,
+        f"it and the adjacent rows equal those of the source {format_source_id(source_id)} except in the last digits, "
+        "so the file may be a copy in another precision; ingest the original file or only the new rows, or pass "
+        "--equal-rows=store if the rows are new measurements",
+    )

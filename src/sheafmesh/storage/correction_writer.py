@@ -120,6 +120,8 @@ class CorrectionWriter(SampleWriter):
         is_pending = schema.is_deletion_pending(self._connection, history.sequence)
         if is_pending:
             self._assign_deletion_version(history)
+            self._add_rounded_inputs(history, schema.load_sample_row(self._connection, history.sequence)[1])
+            self._histories.save_history(history)
         is_restored = record.restoration_version > history.restoration_version
         label_versions = {
             task: version
@@ -152,6 +154,7 @@ class CorrectionWriter(SampleWriter):
     def _delete_sample(self, history: SampleHistory) -> None:
         self._execute("INSERT INTO pending_deletions (rowid) VALUES (?)", (history.sequence,))
         value = schema.load_sample_row(self._connection, history.sequence)[1]
+        self._add_rounded_inputs(history, value)  # A copy may be ingested before the row's removal.
         self._count_sample(history, len(value), sign=-1)
         self._manifest.count_withdrawals(1, history.sequence)
         self._manifest.attribute_withdrawals(1, decode_sample(value).inputs)
@@ -170,6 +173,7 @@ class CorrectionWriter(SampleWriter):
             self._manifest.has_missing_samples = True
             return
         sample_id, value = schema.load_sample_row(self._connection, history.sequence)
+        self._add_rounded_inputs(history, value)
         sample = stored = self._codec.decode_sample(value)
         if is_restored:
             sample = stored.select_arrays([*content.sensors, *history.label_versions])

@@ -1,6 +1,7 @@
 """The table `readings`, which finds the samples that have a row's readings. It has one entry for each reading.
 
-The `rounded_inputs` of an anchor (`copy_check.py`) have further entries, which only `find_anchors` finds.
+The `rounded_inputs` of an anchor (`copy_check.py`) have further entries, which only `find_anchors` finds. One more
+entry marks its source as corrected.
 """
 
 import sqlite3
@@ -20,6 +21,7 @@ _SORTED_SAMPLE_COUNT = 2**16
 # Of a source's samples that one transaction corrects, the first so many are anchors, and then one in so many.
 ANCHOR_INTERVAL = 16
 _ANCHOR_KEY_SALT = hash_values("rounded")
+_CORRECTED_SOURCE_KEY = hash_values("corrected")
 _SELECT_NEXT_ENTRY = """
 SELECT source_id, sequence FROM readings WHERE key = ? AND (source_id, sequence) >= (?, ?)
 ORDER BY source_id, sequence LIMIT 1
@@ -99,6 +101,12 @@ class ReadingIndex:
             ).fetchall():
                 yield key ^ _ANCHOR_KEY_SALT, sequence
 
+    def iterate_corrected_sources(self) -> Iterator[int]:
+        """Yield the id of each source that has an anchor."""
+        source_id = NO_SOURCE
+        while found := self._execute(_SELECT_NEXT_ENTRY, (_CORRECTED_SOURCE_KEY, source_id, 2**63 - 1)).fetchone():
+            yield (source_id := found[0])
+
     def _list_entries(self, history: SampleHistory) -> list[tuple[int, int, int]]:
         sensors = tuple(sorted(history.inputs))
         if sensors not in self._sensor_sets:
@@ -106,6 +114,7 @@ class ReadingIndex:
         keys = _compute_keys(sensors, history.inputs)
         if history.is_anchor:
             keys += [value ^ _ANCHOR_KEY_SALT for value in history.rounded_inputs.values()]
+            keys.append(_CORRECTED_SOURCE_KEY)
         return [(key, history.source_id, history.sequence) for key in keys]
 
 

@@ -3,7 +3,7 @@
 import sqlite3
 from collections.abc import Iterator, Sequence
 from functools import cached_property
-from itertools import chain, islice
+from itertools import chain, islice, takewhile
 
 from sheafmesh.storage import schema
 from sheafmesh.storage.copy_check import CopyCheck
@@ -11,6 +11,7 @@ from sheafmesh.storage.errors import AmbiguousSampleError, SampleConflictError
 from sheafmesh.storage.fingerprints import ReadingHashes, hash_readings
 from sheafmesh.storage.label_codec import LabelCodec, is_narrowed_by
 from sheafmesh.storage.reading_index import ReadingIndex
+from sheafmesh.storage.rounding_check import RoundingCheck
 from sheafmesh.storage.row_digests import find_digested_samples
 from sheafmesh.storage.rows import Row
 from sheafmesh.storage.sample_encoding import ClassLabel, StoredLabel, decode_sample
@@ -24,11 +25,12 @@ from sheafmesh.storage.sample_ids import (
     parse_source_id,
 )
 from sheafmesh.storage.source_names import find_source_id, find_unnamed_source_id
-from sheafmesh.storage.sources import SampleKeys, Source
+from sheafmesh.storage.sources import FILE_ID_ROW_INDEX, SampleKeys, Source
 from sheafmesh.storage.statements import MAX_ROW_COUNT, format_placeholders
 from sheafmesh.storage.types import SampleBatch
 
 MAX_STEP_BYTES = 2**20
+_MAX_LINKED_SAMPLE_COUNT = 16  # Of the samples with a row's readings, those whose keys `check_surplus_row` reads.
 _OTHER_RECORDING_REMEDY = (
     ", which is or was stored; if the file is an export of another recording, ignore its ids with --columns id="
 )
@@ -63,6 +65,9 @@ class RowLookup:
         self.codec, self.restores_deleted = codec, restores_deleted
         self.replaced_name = keys.replaced_name if isinstance(keys, Source) else None
         self.source_id = self._find_source_id(keys) if isinstance(keys, Source) else NO_SOURCE
+        self._replaced_id = self.source_id
+        if self.replaced_name is not None:
+            self._replaced_id = find_source_id(connection, manifest.owner, self.replaced_name)
 
     def iterate_steps(self) -> Iterator[list[Row]]:
         """Yield the rows, as many at a time as one statement writes."""
@@ -94,13 +99,34 @@ class RowLookup:
     def check_source(self) -> None:
         """Raise if the batch as a whole contradicts the options of its source."""
         self._check_first_index()
-        if self.replaced_name is None:
-            return
-        replaced_id = find_source_id(self._connection, self._manifest.owner, self.replaced_name)
-        if replaced_id != self.source_id:
-            self._copies.check_replacing_rows(chain.from_iterable(self.iterate_steps()), replaced_id)
+        self._check_replaced_file()
+        if self._replaced_id != self.source_id:
+            self._copies.check_replacing_rows(chain.from_iterable(self.iterate_steps()), self._replaced_id)
             if self._manifest.correction_version:  # Without corrections, repeated labels are no reason to refuse.
-                self._copies.check_replacing_labels(chain.from_iterable(self.iterate_steps()), replaced_id)
+                self._copies.check_replacing_labels(chain.from_iterable(self.iterate_steps()), self._replaced_id)
+        if self._manifest.has_anchors and isinstance(self._keys, Source) and self._keys.equal_rows != "store":
+            rounding_check = RoundingCheck(self._connection, self._index, self.codec)
+            rounding_check.check_batch(self._batch, self.source_id, self._keys.first_row_index)
+
+    def check_surplus_row(self, row: Row, source_id: int) -> None:
+        """Refuse to skip `row` if a sample from before 0.5.0 with its readings is another row of `source_id`.
+
+        The row is then a new measurement of a growing log, or a second copy in a joined file.
+        """
+        source = self._keys
+        if not isinstance(source, Source) or source.first_row_index + row.number < source.skipped_row_count:
+            return
+        histories = map(self._histories.load_history, islice(self._find_equal_samples(row), _MAX_LINKED_SAMPLE_COUNT))
+        earlier_samples = takewhile(lambda history: history.source_id == NO_SOURCE, histories)  # They come first.
+        id_hashes = (id_hash for history in earlier_samples for id_hash in history.other_id_hashes)
+        aliases = chain.from_iterable(map(self._histories.find_removed, id_hashes))
+        if any(alias.is_alias and alias.source_id == source_id for alias in aliases):
+            raise AmbiguousSampleError(
+                row.number,
+                "the file has more rows with its readings than a release before 0.5.0 has stored; in place of "
+                "--equal-rows=skip, pass --skip-rows=N --equal-rows=store, where only the first N rows are stored or "
+                "are copies",
+            )
 
     def check_copies(self, rows: Sequence[Row]) -> None:
         """Raise if `rows` of one step repeat another source that has corrections."""
@@ -115,6 +141,32 @@ class RowLookup:
     @cached_property
     def _exported_source_ids(self) -> set[int]:
         return set() if isinstance(self._keys, Source) else set(map(parse_source_id, self._keys))
+
+    def _check_replaced_file(self) -> None:
+        """Refuse another file than that of the source's first rows, unless they also share a row that differs."""
+        source = self._keys
+        if not isinstance(source, Source) or not source.file_id or source.is_later_part:
+            return
+        histories = self._histories.find_all(format_row_id(self.source_id, FILE_ID_ROW_INDEX))
+        if not histories or (histories[0].file_id in (0, source.file_id) and self._replaced_id == self.source_id):
+            return
+        differing_id = format_row_id(self.source_id, source.first_differing_index)
+        if source.first_differing_index and self._histories.has_any_id([differing_id]):
+            return
+        if histories[0].matches_readings(next(self.iterate_steps())[0].get_readings(histories[0])):
+            raise AmbiguousSampleError(
+                0,
+                "the file has replaced the one that was ingested from its path, and the rows that both have are all "
+                f"equal; pass --source={format_source_id(self.source_id)} if it is the same recording, or --source "
+                "NAME with a new name and --equal-rows=store if it is another",
+            )
+
+    def get_file_id(self, row: Row) -> int:
+        """Return the `file_id` of the history of a new `row`."""
+        source = self._keys
+        if isinstance(source, Source) and source.first_row_index + row.number == FILE_ID_ROW_INDEX:
+            return source.file_id
+        return 0
 
     def _check_first_index(self) -> None:
         """Refuse a `first_row_index` that is too large, which would store the rows that overlap a second time.
@@ -208,6 +260,8 @@ class RowLookup:
             return False
         if source.equal_rows == "refuse" and row.readings:
             raise AmbiguousSampleError(row.number, _describe_equal_sample(self._histories.load_history(sequence)))
+        if source.equal_rows == "skip" and self._replaced_id != self.source_id:
+            self.check_surplus_row(row, self._replaced_id)
         return source.equal_rows == "skip"
 
     def accepts_row(self, history: SampleHistory, row: Row) -> bool:

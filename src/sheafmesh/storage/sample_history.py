@@ -54,6 +54,7 @@ class SampleHistory(msgspec.Struct, array_like=True):
     rounded_inputs: ReadingHashes = {}  # `hash_rounded_readings`, once the sample is corrected.
     is_anchor: bool = False  # The reading index has its `rounded_inputs`.
     has_unique_readings: bool = False  # In a record: its store knew no other sample with these readings.
+    file_id: int = 0  # In the row `FILE_ID_ROW_INDEX` of a source: the `Source.file_id` with which it was stored.
 
     @property
     def is_deleted(self) -> bool:

@@ -109,6 +109,7 @@ class SampleInserter(SampleWriter):
             self._add_key(history, row)
             return self._insert_known_row(history, row)
         if is_skipped:  # The alias spares a later version of the file the option.
+            self._lookup.check_surplus_row(row, self._lookup.source_id)
             self._add_alias(hash_id(row.sample_id), self._create_history(row), original_sequence=None)
             return Outcome.SKIPPED
         self._add_sample(self._create_history(row), row.sample_id, row.value)
@@ -129,7 +130,9 @@ class SampleInserter(SampleWriter):
         return Outcome.EVICTED_BEFORE if history.eviction_index else Outcome.DELETED_BEFORE
 
     def _create_history(self, row: Row) -> SampleHistory:
-        return create_history(self._manifest, row, self._arrival_time)
+        history = create_history(self._manifest, row, self._arrival_time)
+        history.file_id = self._lookup.get_file_id(row)
+        return history
 
     def _add_sample(self, history: SampleHistory, sample_id: str, value: bytes) -> None:
         self._count_sample(history, len(value), sign=1)

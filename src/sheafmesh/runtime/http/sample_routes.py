@@ -35,14 +35,22 @@ class _AdditionQuery(Section, frozen=True, kw_only=True):
     skip_rows: int = 0
     is_later_part: bool = False
     replaced_source: str | None = None
+    file_id: int = 0
+    first_differing_index: int = 0
     derive_ids: bool = False
     restore_deleted: bool = False
     class_order: str = ""
 
     def build_source(self) -> Source:
-        equal_rows = cast(EqualRows, self.equal_rows)  # `Source` validates it.
         return Source(
-            self.source, self.first_row_index, equal_rows, self.skip_rows, self.is_later_part, self.replaced_source
+            name=self.source,
+            first_row_index=self.first_row_index,
+            equal_rows=cast(EqualRows, self.equal_rows),  # `Source` validates it.
+            skipped_row_count=self.skip_rows,
+            is_later_part=self.is_later_part,
+            replaced_name=self.replaced_source,
+            file_id=self.file_id,
+            first_differing_index=self.first_differing_index,
         )
 
 

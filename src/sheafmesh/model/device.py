@@ -23,7 +23,8 @@ from sheafmesh.tasks.isolation import USER_ERRORS
 # Flat float32 weights or their gradient: a NumPy array on the CPU, whose operators cost less, and elsewhere a tensor.
 Vector = Any
 
-_OUTPUT_TOLERANCE = 1e-3
+# Relative to the largest output. Two devices round bfloat16 differently, by a few times 2 ** -8.
+_OUTPUT_TOLERANCE = 0.02
 
 
 def upload_vector(values: FloatArray, device: str) -> Vector:

@@ -24,7 +24,7 @@ def sketch_rows(values: Tensor, size: int) -> Tensor:
     if (value_count := values.shape[1]) <= size:
         return functional.pad(values, (0, size - value_count))
     signs = torch.from_numpy(_draw_signs(value_count))
-    padded = functional.pad(values * (signs.to(values.device) if values.is_cuda else signs), (0, -value_count % size))
+    padded = functional.pad(values * (signs if values.is_cpu else signs.to(values.device)), (0, -value_count % size))
     return padded.reshape(-1, padded.shape[1] // size, size).sum(dim=1)
 
 

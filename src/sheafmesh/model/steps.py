@@ -20,7 +20,7 @@ from sheafmesh.model.cost import BACKWARD_COST_RATIO
 from sheafmesh.model.declarations import describe_undeclared_state
 from sheafmesh.model.dense import NO_TRANSFORM, GradientTransform, is_plain_mlp
 from sheafmesh.model.device import Vector, compute_norm, download_vector, upload_vector
-from sheafmesh.model.encoders import get_encoder, get_prototype
+from sheafmesh.model.encoders import get_prototype
 from sheafmesh.model.failures import EncoderError, isolate_failures
 from sheafmesh.model.folding import create_folding, has_narrow_input
 from sheafmesh.model.gradients import compute_gradients, run_training_pass
@@ -228,8 +228,8 @@ class LocalOptimizer:
     def _restore_constants(self, samples: TrainingSet) -> list[str]:
         """Return the sensors whose encoders changed a constant in this series. No stored model has that change."""
         faulty_sensors = []
-        for sensor in samples.sensors:
-            if names := get_encoder(samples.config.fleet, sensor).restore_constants():
+        for sensor, rows in samples.sensors.items():
+            if names := rows.get_encoder().restore_constants():
                 faulty_sensors.append(sensor)
                 if (error := f"encoders.{sensor}.{describe_undeclared_state(names)}") not in self._state_errors:
                     self._state_errors.add(error)
@@ -305,5 +305,5 @@ def _verify_rows(rows: SensorRows, weights: Vector, indices: RowIndices) -> None
     indices = np.resize(indices, max(len(indices), 2))  # Batch normalisation needs a second row.
     outputs, run_backward_pass, changes = run_training_pass(weights, [SensorBatch(rows, rows.load_features(indices))])
     results = (outputs, run_backward_pass(np.ones_like(outputs)), changes)
-    if not all(values is None or np.isfinite(values).all() for values in results):
+    if not all(values is None or np.isfinite(download_vector(values)).all() for values in results):
         raise EncoderError("the outputs, gradients or running statistics are not finite")

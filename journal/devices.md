@@ -30,7 +30,7 @@ As on a GPU, an operation on tensors of both devices fails, and so does a conver
 | The check for changed constants inspected the CPU's copy of the encoder. | Steps on an undeclared, changing buffer were sent to the other holders. |
 | The two devices' outputs had to agree within 0.1%. | An encoder with half precision or autocast was refused. The limit is now 2%. |
 
-With those fixes, the 17 [architectures](architectures.md) take two rounds there. Their updates are within 2% of the CPU's.
+With those fixes, the 17 [architectures](architectures.md) take two rounds there. Their updates are within 2% of the CPU's, apart from 16% for the one whose autocast applies only on the CPU.
 A tensor subclass did not work as the emulation, since an assignment to `.data` does not move its values. Nor did a backend in Python, whose backward pass asks for a real accelerator.
 
 ## Results

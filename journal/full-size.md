@@ -307,7 +307,12 @@ Radar's log had three handovers, which did not lower its members' median of 40 h
 **`city-12000`, cut to 20 rounds, reached the target in round 16 on seed 2803, from 29 at 139a2c3a on another seed.** Round 15 had 89.0% of the gap, and round 20 had 93%. No checker found a violation.
 
 Each log took 10 or 11 steps by round 15, and only 15 to 24% of their members counted. In three logs the second step had 1,400 to 1,760 members, and the next ones then counted 14 to 52.
-Fixing [that](bugs/new-log-overshoots-cohort.md) is the likeliest way to the missing round.
+The fourth log had no such step and counted no more, so [that](bugs/new-log-overshoots-cohort.md#what-it-costs) is not what costs the round. The relays' budgets make its steps take 1.3 to 1.6 rounds.
+
+## The release
+
+The questions, written before the run: does the release candidate, with its repairs of clocks, activation, storage and jobs, still meet the target on a second fresh seed, 2901?
+And does it keep every promise through the partition and the power cut? 12,000 processes do not fit one machine, and their memory makes 140 hosts the smallest cluster.
 
 ## How to run it
 

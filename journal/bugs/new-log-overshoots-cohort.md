@@ -17,6 +17,14 @@ In the last case the members' sums saturate the bridges, which delays the survey
 A holder's distance limits its probability only until its report should have reached the sequencer (`Membership.record_report`). That time is an estimate.
 While the first entries compete, and on busy relays, most reports arrive later or never. Their holders then pass thresholds that were chosen without them.
 
+With 5M parameters, steps 4 to 6 had 720 to 1,225 members although their surveys were nearly complete. There the slot covered only a fifth of the reported return times,
+so the thresholds allowed five times the cohort. The holders were probably faster than their first jobs had suggested. Those steps counted 105 to 599 members, and took 1.4 to 1.7 rounds.
+
+## What it costs
+
+**Wrong guess: that this costs the archive its missing round.** Radar's log did not overshoot in that run, and its steps 3 to 6 counted 39 to 60 members. Those of the three other logs counted 14 to 183, with a median of 48.
+Two of the three overshooting steps were the fullest of their logs. So the cost is mostly the privacy budget of one contribution, on up to 1,760 holders.
+
 ## Next
 
 Lift the limit on evidence, such as an entry whose survey has stopped growing. A holder's second report would be the smallest change, but the third step's survey still lacked half of the holders.

@@ -25,7 +25,7 @@ A label takes 0.7 ms with its sync. The decisions inside the design:
 - **Other processes see the tail through temporary views.** Replaying it into a temporary copy would cost each command the whole database, and fail on a full disk.
 - **The file is a ring of zeroed segments.** A prototype with a growing file had written 20 GB a day more, to the file system's journal.
 - **An entry starts a new block only if it then touches fewer.** Packing all would write two blocks for most labels, and aligning all would give 4 kB to a label of 100 bytes.
-- **The watermark is not synced after an addition under 64 kB,** since that would double its bytes. So damage to the very last addition in a power cut looks like a torn write. Damage to an earlier one is found by the later ones.
+- **The watermark is synced after every addition, with direct I/O.** [Below](#the-watermark) is why.
 - **Feedback ids have hashes with a common prefix.** Random ones cost each eviction a page of the index of a million tombstones. Users' ids still do, since stored hashes and correction files depend on their function.
 - **Old stores are not converted.** A row's value is a blob or a reference, and a backup has only blobs.
 
@@ -36,6 +36,21 @@ What went wrong:
 - One round with few samples shrank the write-ahead log's limit, and caused a checkpoint of up to 9 MB.
 
 `tests/storage/test_value_log.py` recovers from a kill and a power cut before every write and sync of a scripted history, with each sector missing in turn, and fails each such call once. SQLite's own calls are not intercepted.
+
+## The watermark
+
+At first it was not synced after an addition under 64 kB, since that would double a label's bytes. A power cut with damage to the last addition then lost acknowledged samples silently, where 139a2c3a stops.
+After one sync, a lost sector and a sector that was never written leave the same file, so no format of the addition tells them apart.
+
+| option | bytes a label | verdict |
+| --- | --- | --- |
+| Stop at any incomplete addition | 0 | An ordinary power cut would need a restore. |
+| Checksums of each sector's earlier content | about 32, and a read | Misses a zeroed sector, and stops after a sector that was half written. Not built. |
+| A parity sector | 0 to 512 | Repairs one sector, but not a lost block. Not built. |
+| Sync the watermark through the page cache | 4,112, measured | 3.5 GB a day at 10 labels a second. It remains the fallback. |
+| **Sync it with direct I/O** | 512, measured | Chosen: 0.44 GB a day, and the strength of 139a2c3a. |
+
+The measurements are `write_bytes` of 500 writes on ext4. Flash programs at least a page for each sync, so its wear falls less than these bytes do.
 
 ## Heads
 

@@ -57,22 +57,25 @@ The labels count only on a node with corrections: a calibration sweep has the sa
 
 ## Copies of corrected sources
 
-Without the patches of 0.5, a rounded copy, an export or a backup with other keys returned deleted rows. Three rules end that, and only corrected samples pay for them.
+Without the patches of 0.5, a rounded copy, an export or a backup with other keys returned deleted rows. Four rules end that, and only corrected samples pay for them.
 
 | copy | rule | against 0.5.1 |
 | --- | --- | --- |
 | A file with fewer digits | A corrected sample keeps its readings' hashes in float32, and some of those are indexed. A file is refused if it equals all of that source's samples at its row indices, or a run of 24 values around such a sample. | It also holds for one deleted row after a wipe. A copy of a source without corrections is stored again. |
-| An export | The same at its row indices, with the labels, unless the export has that source too. | It also holds if all rows were deleted. A mostly constant sensor's export is refused only if all its rows in a step agree. |
+| A file with fewer digits than float32 | No hash finds it. Up to 256 of a request's new rows are compared with the stored samples of each corrected source at the same indices (`storage/rounding_check.py`). It is refused if all are roundings with equal labels, and have 4 different readings. | 0.5.1 stored it. |
+| An export | It is refused if it equals the source in float32 at its row indices, with the labels, unless the export has that source too. | It also holds if all rows were deleted. A mostly constant sensor's export is refused only if all its rows in a step agree. |
 | A backup | A record applies to the only sample with its readings at its row index, if the readings take 8 bytes and were unique where they were corrected. | The row index and the size are new conditions. |
 
 The last rule is the one place where content extends a correction to another key. A backup cannot be refused, and a warning in the log had left the deleted row in training.
+
+Hashes of each decimal precision would also cover a wholly deleted source, but a position with three decimals is found from its hash by trying a few thousand values. They were not built.
+The model's step for rounded copies showed another gap: a restored store indexed a correction from the corrections file only when it removed the row, and a relabelling never.
 
 A wrong guess: that equal rows at the same indices always show a copy. A vehicle that parks in the same float32 cell every day has them, so the readings must vary.
 
 ## What users lose
 
 - A rounded copy at another path is stored again if its source has no corrections. So is an export whose rows the node has from another path.
-- A recording that replaces a file of equal rows is no longer refused by its inode.
 - A backup from before 0.5.0 keeps a row that was deleted after an upgrade, a wipe and a new ingest. The node logs its id.
 - After a wipe, a relabelled sample from before 0.5.0 returns only through a file that is declared stored. With recurring readings, that declaration must precede the wipe.
 - A sample that 0.5.0 restored after a return from 0.5.1 is deleted again by the corrections file.
@@ -95,9 +98,12 @@ It finds 7 of 9 planted faults, and `test_corrections.py` has the other two.
 | earlier cases | step of the model |
 | --- | --- |
 | Grown, rolled, overwritten and moved logs; equal laps; a further sensor or task | `grow_log`, `roll_log`, `overwrite_file`, `reuse_path`, `move_file`, `add_arrays` |
-| Joined, sorted and resampled copies | `send_copy` |
+| Joined, sorted, resampled and rounded copies | `send_copy`, `send_rounded_copy` |
 | Corrected rows that are restored, also with other readings; removed labels | `restore_rows`, `relabel_samples` |
 | Each of those after a wipe, a restore, an interrupted deletion or an export; a replaced or reimaged machine | `lose_store`, `ingest_export`, `lose_corrections_file` |
+
+With `send_rounded_copy`, seeds 200 to 279 pass. The first run of 200 to 239 had 9 failures. One was a fault of the new check, which compared rows that awaited their removal. The other eight were refusals that lost nothing, and ended when `reuse_path` stopped using a source's id as a path.
+That model's labels tell all rows apart, so `tests/cli/test_overwritten_files.py` has a second one, with real files whose first rows are equal.
 
 Two machines that correct at the same time remain in `test_corrections.py`. In `tests/compatibility`, all six released commits write stores that are then upgraded and given their grown files.
 
@@ -106,8 +112,8 @@ Of the 57 reproductions about files and corrections that were run on real proces
 | script | result | twin, which passes |
 | --- | --- | --- |
 | `samples/equal_rows_of_two_files_are_merged` | Refused with the remedy, as in 0.5.1 | `--equal-rows=store`, which now takes several files |
-| `storage/overwritten_recording_loses_first_rows` | Stores 140 of 180 rows | `--source=second --equal-rows=store` for the second recording |
-| `upgrades/growing_log_step_loses_rows` | Exits with 0, but its `skip` leaves out 100 new rows, with a note | `--skip-rows=N --equal-rows=store`, and then `--equal-rows=store` |
+| `storage/overwritten_recording_loses_first_rows` | Stored 140 of 180 rows; [now refused](bugs/new-recording-repeats-earlier-file.md) | `--source=second --equal-rows=store` for the second recording |
+| `upgrades/growing_log_step_loses_rows` | Its `skip` left out 100 new rows; [now refused](bugs/growing-log-step-loses-rows.md) | `--skip-rows=N --equal-rows=store`, and then `--equal-rows=store` |
 | `samples/stopped_ingest_fills_disk_with_log` | Failed before this change too: the reserve grew into the last free space. Fixed. | |
 | `samples/repeated_readings_stall_deletion` | 5.0 s without a commit on one shared core. It passed on two, with 4.5 s. | |
 

@@ -4,7 +4,7 @@
 - Rank: 2
 - Scripts: `growing_log_step_loses_rows`
 - Found by: an independent model that tested upgrades
-- Tests: `tests/storage/test_earlier_files.py::test_growing_log_keeps_all_rows_but_the_deleted_ones`, `tests/runtime/test_files_without_ids.py::test_growing_log_that_had_no_source_keeps_its_new_rows_under_skip`, `tests/compatibility/test_random_upgrades.py`
+- Tests: `tests/storage/test_earlier_files.py::test_growing_log_keeps_all_rows_but_the_deleted_ones`, `tests/storage/test_earlier_files.py::test_skipping_loses_no_new_row_of_a_growing_log`, `tests/compatibility/test_random_upgrades.py`
 
 ## How it showed
 
@@ -16,12 +16,12 @@ The earlier release's samples stayed outside the file's source, so each further 
 
 ## Fix
 
-`--equal-rows=resume` moves each paired sample without a source into the file's. The log then behaves as if this release had stored it. `skip` with `--growing` means the same.
-`store` now adds the rows that `skip` took for surplus copies, which recovers a log that took the earlier step.
+The step is now `--skip-rows=N --equal-rows=store`. Under `skip`, a row refuses the file if the earlier samples with its readings are already other rows of the same source.
+The second attempt for an overwritten path applies that rule to the source that it would replace, since it would otherwise skip the same rows.
 
 ## Cost
 
-A further value of the option. If two logs of a node share readings and labels, a new row of one can pair with a sample of the other; docs/reference/data.md has the steps for that.
+A file that joins two copies of an earlier file is refused too, until the original is ingested. A running node notices the surplus row only while it stores the file, so it may keep the requests before that one. The remedy continues from those.
 
 ## Attempts that failed
 

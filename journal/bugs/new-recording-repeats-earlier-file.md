@@ -1,10 +1,10 @@
 # A new recording loses the rows that equal the whole earlier file
 
-- State: open. [Declared keys](../sample-keys.md) removed the check of the inode that Fix describes; a `--source` for each recording avoids the loss
+- State: fixed, except for a file that is truncated in place and for an exact lap, for which no fix is possible
 - Rank: 3
 - Scripts: `overwritten_recording_loses_first_rows`
 - Found by: an independent model that tested the known issues
-- Tests: expected to fail: `tests/storage/test_sources.py::test_new_recording_that_starts_with_the_whole_earlier_file_keeps_its_first_rows`
+- Tests: `tests/cli/test_overwritten_files.py::test_recording_that_replaces_a_file_of_equal_rows_is_refused`, `tests/cli/test_overwritten_files.py::test_node_holds_each_row_of_recordings_that_start_with_a_stop`
 
 ## How it showed
 
@@ -17,13 +17,13 @@ A file that repeats every known row of its path continues that source.
 
 ## Fix
 
-`ingest` passes the file's inode and generation as `Source.file_id`, and the store keeps that of a path's latest source. Another file is refused if the source has two or more rows, all equal, and the file
-starts with that row. The message names `--first-row-index=0` for the same recording, and `--equal-rows=store` for a new one. Over HTTP the id is a header, which a node of 0.5.0 ignores.
+If a file's first two rows are equal, `ingest` passes its inode and generation as `Source.file_id`, with the index of its first other row. The history of the source's second row keeps that id.
+Another file at the path is refused unless the source has that other row too. The message names the source's id for the same recording, and a new `--source` for another.
+Release 0.5.1 had this check only if the whole earlier file was one stop. [Declared keys](../sample-keys.md) removed it, which lost 40 rows in the script again.
 
 ## Cost
 
-A log that `rsync` replaces is refused while all its ingested rows are equal, until one command has `--first-row-index=0` or `--source`. A log that grows in place is not.
-The table `sources` has a second row for each path.
+A log that `rsync` replaces is refused while all its ingested rows are equal, unless the command has `--source`. A log that grows in place is not. Each history has one more byte.
 
 ## Why the rest has no fix
 
@@ -32,7 +32,7 @@ Two histories end in the same store, command line, path, inode, generation, birt
 So each rule gives both one outcome. Storing 140 rows again duplicates every growing log, and a refusal ends the manual's `ingest` of a grown file, whose first rows are often a stop.
 
 A logger that truncates its file keeps the inode, so its new recording has the path, the identity and the bytes of a grown log. The right totals are 180 and 140, and a refusal would stop each log that begins with a stop.
-A new recording that repeats an earlier file of differing rows, such as an exact lap, cannot be told from a log that `rsync` has delivered. A source of 0.5.0 has no `file_id` until it grows.
+A new recording that repeats an earlier file of differing rows, such as an exact lap, cannot be told from a log that `rsync` has delivered. A source of an earlier release has no `file_id`.
 In these cases the skipped rows equal stored ones in every array. Ids, or a `--source` for each recording, avoid them.
 
 ## Check of the argument

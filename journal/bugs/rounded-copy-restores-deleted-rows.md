@@ -27,4 +27,4 @@ Rows without ids are hashed once more, and their index grows by a quarter. The c
 digits than float32, a sorted one, one of under about 12 positions, or a copy of rows that an earlier version stored.
 Between other rows, a copy needs 24 positions. With 12 there too, chance runs refused a day of the test's route for 3 of 25 seeds; now they do for 0 of 60.
 
-Since 0.6.0, only corrected samples keep that hash ([sample keys](../sample-keys.md#copies-of-corrected-sources)).
+Since 0.6.0, a copy with fewer digits than float32 is compared with the stored rows of each corrected source, and only corrected samples keep that hash ([sample keys](../sample-keys.md#copies-of-corrected-sources)).

@@ -196,7 +196,7 @@ def record_sections(node: Node, sensor: str, messages: list[SectionMessage]) -> 
 
     def record_projections(round_number: int, payloads: dict[str, bytes]) -> None:
         for payload in payloads.values():
-            projections = decode_message(payload)
+            projections = decode_message(payload).projections
             if projections := [item for item in projections if item.space != "labels" and item.values.size]:
                 messages.append(SectionMessage(projections, node._result.training.model.encoders[sensor]))
         send_projections(round_number, payloads)

@@ -116,7 +116,7 @@ def average_sections(messages: Sequence[SentMessage], name: str, periods: Sequen
     sent = [
         (message.round, item)
         for message in messages
-        for item in decode_message(message.payload)
+        for item in decode_message(message.payload).projections
         if item.values.size and item.task == name and item.space in ("features", "harmonics")
     ]
     sections = {}

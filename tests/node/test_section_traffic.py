@@ -43,5 +43,5 @@ def test_accepted_budget_carries_beam_sections(monkeypatch, budget_bytes):
     simulation = create_pair(200, budget_bytes=32_000, parameter_count=100_000)
     monkeypatch.setattr(coupling, "decode_message", decode_message := Mock(wraps=coupling.decode_message))
     simulation.run_until(20)
-    received = [messages.decode_message(call.args[0]) for call in decode_message.call_args_list]
+    received = [messages.decode_message(call.args[0]).projections for call in decode_message.call_args_list]
     assert "harmonics" in {item.space for message in received for item in message if item.values.size}

@@ -200,8 +200,8 @@ def test_wrongly_listed_antenna_earns_no_weight_from_a_data_rich_node():
 def test_node_that_is_catching_up_relays_but_does_not_contribute():
     node, payload = SheafNode(), SheafNode(seed=1).run_round(0, ["node"])["node"]
     assert node.run_round(0, ["peer"], is_serving=False) == {"peer": encode_message([])}
-    (relayed,) = decode_message(node.run_round(1, ["peer"], {"peer": payload}, is_serving=False)["peer"])
-    assert relayed.mass < decode_message(payload)[0].mass
+    (relayed,) = decode_message(node.run_round(1, ["peer"], {"peer": payload}, is_serving=False)["peer"]).projections
+    assert relayed.mass < decode_message(payload).projections[0].mass
 
 
 @pytest.mark.usefixtures("any_quorum")

@@ -5,7 +5,7 @@ import zlib
 import pytest
 
 from sheafmesh.sheaf.coupling import MESSAGE_OVERHEAD_BYTES
-from sheafmesh.sheaf.messages import Fragment, decode_fragment, encode_message
+from sheafmesh.sheaf.messages import Fragment, decode_message, encode_message
 from tests.sheaf.support import SheafNode
 
 
@@ -40,5 +40,5 @@ def test_eight_neighbours_get_equally_many_fragments(budget_bytes):
     sender, counts = SheafNode(embedding_size=48), dict.fromkeys("abcdefgh", 0)
     for round_number in range(64):
         for peer_id, payload in sender.run_round(round_number, counts, budget_bytes=budget_bytes).items():
-            counts[peer_id] += decode_fragment(payload) is not None
+            counts[peer_id] += decode_message(payload).fragment is not None
     assert min(counts.values()) >= max(4, max(counts.values()) - 2)

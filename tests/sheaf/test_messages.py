@@ -25,7 +25,7 @@ def encode_fields(count=1, **changes):
 
 def test_each_row_keeps_eight_bits_of_precision():
     values = np.random.default_rng(0).standard_normal((3, 40)) * [[1e-2], [1], [1e3]]
-    (decoded,) = decode_message(encode_message([encode_projection(Projection("a", "labels", 7, values))]))
+    (decoded,) = decode_message(encode_message([encode_projection(Projection("a", "labels", 7, values))])).projections
     assert decoded[:3] == ("a", "labels", 7)
     assert (np.abs(decoded.values - values) <= np.abs(values).max(axis=1, keepdims=True) / 200).all()
 

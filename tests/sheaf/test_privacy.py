@@ -13,7 +13,7 @@ pytestmark = pytest.mark.usefixtures("single_site_quorum")
 
 
 def send_sections(node):
-    return {item.space: item.values for item in decode_message(node.run_round(0, ["peer"])["peer"])}
+    return {item.space: item.values for item in decode_message(node.run_round(0, ["peer"])["peer"]).projections}
 
 
 def test_sent_subspace_does_not_show_which_of_its_directions_is_the_head():
@@ -25,14 +25,14 @@ def test_sent_phases_are_independent_of_the_antenna_and_of_the_previous_message(
     node = SheafNode()
     fit, history = node.fits["beam"], run_fleet([node, SheafNode(10)], round_count=60)
     exact = BeamStalk().compute_harmonics(fit.targets, 7).T @ fit.head[:, :-1]
-    sent = [decode_message(messages[0]["1"])[0].values for messages in history]
+    sent = [decode_message(messages[0]["1"]).projections[0].values for messages in history]
     correlations = [np.corrcoef(item.ravel(), exact.ravel())[0, 1] for item in sent]
     assert abs(np.mean(correlations)) < 0.1 < np.std(correlations)
 
 
 def test_head_of_least_norm_from_a_link_picks_wrong_beams():
     nodes = create_rich_nodes()
-    section = decode_message(run_fleet(nodes)[-1][0]["1"])[0].values
+    section = decode_message(run_fleet(nodes)[-1][0]["1"]).projections[0].values
     basis = BeamStalk().compute_harmonics(nodes[0].fits["beam"].targets, 7)[:, : len(section)]
     picks = (compute_features(TEST_ANGLES)[:, :-1] @ (basis @ section).T).argmax(axis=1)
     assert nodes[0].compute_targets("beam", TEST_ANGLES)[np.arange(len(picks)), picks].mean() < 0.4

@@ -9,7 +9,7 @@ from tests.sheaf.support import SheafNode, create_rich_nodes, run_fleet
 
 def list_head_sections(history):
     payloads = (payload for senders in history for messages in senders for payload in messages.values())
-    projections = (item for payload in payloads for item in decode_message(payload))
+    projections = (item for payload in payloads for item in decode_message(payload).projections)
     return [item for item in projections if item.space != "labels" and item.values.size]
 
 

@@ -107,7 +107,7 @@ class StoredLogs:
         while True:
             sheaf.start_round(len(payloads), {_LINK_ID: b""}, {})
             payload = sheaf.build_messages(MESSAGE_OVERHEAD_BYTES + MAX_PAYLOAD_BYTES).get(_LINK_ID)
-            if not payload or (new_keys := {item.key for item in decode_message(payload)}) <= keys:
+            if not payload or (new_keys := {item.key for item in decode_message(payload).projections}) <= keys:
                 return payloads
             keys |= new_keys
             payloads.append(payload)

@@ -21,8 +21,6 @@ from sheafmesh.model.heads import HeadFit
 from sheafmesh.sheaf.fragments import FRAGMENT_OVERHEAD_BYTES, FragmentLink
 from sheafmesh.sheaf.messages import (
     Projection,
-    decode_fragment,
-    decode_log_nonces,
     decode_message,
     decode_stored_projections,
     encode_message,
@@ -134,18 +132,17 @@ class Sheaf:
         self._round, self._log_nonces = round_number, log_nonces or {}
         self._sent_rounds = {peer_id: self._sent_rounds.get(peer_id, {}) for peer_id in link_secrets}
         messages = {peer_id: decode_message(received[peer_id]) for peer_id in link_secrets if peer_id in received}
-        for peer_id, message in messages.items():
-            if fragment := decode_fragment(received[peer_id]):
+        for peer_id, (projections, fragment, peer_nonces) in messages.items():
+            if fragment:
                 with suppress(ValueError):  # `validate_message` cannot check a part of a projection.
                     payload = self._fragment_links[peer_id].add_fragment(fragment)
-                    message.extend(decode_message(payload))
-            peer_nonces = decode_log_nonces(received[peer_id])
+                    projections.extend(decode_message(payload).projections)
             if any(self._log_nonces.get(log_id, nonce) != nonce for log_id, nonce in peer_nonces.items()):
-                message[:] = _select_labels(message)
+                projections[:] = _select_labels(projections)
         self._migration_round_count = max(self._migration_round_count - bool(messages), 0)
         seeds = {peer_id: derive_link_seed(secret) for peer_id, secret in link_secrets.items() if is_serving}
         for name, stalk in self._stalks.items():
-            stalk.start_round(seeds, {peer: _select_task(item, name) for peer, item in messages.items()})
+            stalk.start_round(seeds, {peer: _select_task(item.projections, name) for peer, item in messages.items()})
 
     def couple_head(self, task: str, fit: HeadFit, labels: FloatArray) -> FloatArray:
         if task not in self._stalks or not np.isfinite(fit.head).all():

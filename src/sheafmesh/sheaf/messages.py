@@ -44,6 +44,14 @@ class Fragment(NamedTuple):
     data: bytes
 
 
+class Message(NamedTuple):
+    """`log_nonces` has, by log id, the nonce of the log behind each of the sender's encoders."""
+
+    projections: list[Projection]
+    fragment: Fragment | None
+    log_nonces: Mapping[int, int]
+
+
 class _EncodedProjection(Struct, array_like=True, frozen=True):
     """`codes` is a row-major int8 matrix. In each row, `QUANTIZATION_LEVELS` stands for its float16 in `magnitudes`."""
 
@@ -91,25 +99,15 @@ def encode_message(
     return msgspec.msgpack.encode((projections, *optional_fields))
 
 
-def decode_message(payload: bytes) -> list[Projection]:
-    """Return the projections in `payload`. Raise `ValueError` if it is malformed or a value is out of range."""
+def decode_message(payload: bytes) -> Message:
+    """Return the message in `payload`. Raise `ValueError` if it is malformed or a value is out of range."""
     try:
-        encoded = _DECODER.decode(payload).projections
+        encoded, fragment, log_nonces = _DECODER.decode(payload)
         if len({(item.task, item.space) for item in encoded}) < len(encoded):
             raise ValueError("a task's space occurs twice")
-        return [_decode_projection(item) for item in encoded]
+        return Message([_decode_projection(item) for item in encoded], fragment, log_nonces)
     except (msgspec.DecodeError, ValueError) as error:
         raise ValueError(f"invalid sheaf message: {error}") from error
-
-
-def decode_fragment(payload: bytes) -> Fragment | None:
-    """Return the fragment of a `payload` that `decode_message` accepts, if it has one."""
-    return _DECODER.decode(payload).fragment
-
-
-def decode_log_nonces(payload: bytes) -> Mapping[int, int]:
-    """Return, by log id, the nonce of the log behind each encoder of the sender of such a `payload`."""
-    return _DECODER.decode(payload).log_nonces
 
 
 def decode_stored_projections(payload: bytes) -> list[Projection]:
@@ -117,7 +115,7 @@ def decode_stored_projections(payload: bytes) -> list[Projection]:
     items = msgspec.msgpack.decode(payload)[-1]  # Releases before 0.6.0 stored a number before them.
     field_count = _EncodedProjection.__struct_fields__.index("sites")
     items = [item[:field_count] for item in items if item[1] in get_args(Space)]
-    return decode_message(msgspec.msgpack.encode((items,)))
+    return decode_message(msgspec.msgpack.encode((items,))).projections
 
 
 def _decode_projection(item: _EncodedProjection) -> Projection:

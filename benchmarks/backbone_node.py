@@ -4,6 +4,7 @@
 
 The node has the first two of this process's cores, and its peer the last. The client asks for one frame every two
 seconds. It then times a plain PyTorch pass of that frame on the node's cores, so that both meet the same load.
+Then a published change makes the node reload, and the requests continue for `RELOAD_ROUND_COUNT` rounds.
 """
 
 import argparse
@@ -13,11 +14,13 @@ import sys
 import tempfile
 import threading
 import time
+import tomllib
 from contextlib import ExitStack
 from pathlib import Path
 
 import numpy as np
 import psutil
+import tomli_w
 import torch
 
 from benchmarks.device_training import TEST_FRAME_COUNT, create_fleet, wait_for_statuses
@@ -27,11 +30,13 @@ from benchmarks.pretrained_encoder import (
     SPLITS,
     build_encoder,
     load_samples,
+    run_command,
     score_predictions,
 )
 from sheafmesh.runtime.client import connect_node
 
 REQUEST_INTERVAL_SECONDS, MEMORY_INTERVAL_SECONDS, PSS_INTERVAL_SECONDS = 2.0, 0.02, 2.0
+RELOAD_ROUND_COUNT = 6
 
 
 def read_kibibytes(process, filename, names):
@@ -62,10 +67,23 @@ def measure_duration_ms(function, *arguments):
     return 1000 * (time.monotonic() - start_time)
 
 
+def reload_node(path, client, frame):
+    """Publish another byte budget, and return once the node has answered under it for `RELOAD_ROUND_COUNT` rounds."""
+    fleet_path = path.parents[2] / "fleet.toml"
+    fleet = tomllib.loads(fleet_path.read_text())
+    fleet_path.write_text(tomli_w.dumps(fleet | {"budget_bytes": fleet["budget_bytes"] + 1000}))
+    run_command("publish", fleet_path.parent, "--via", path)
+    wait_for_statuses([client], lambda statuses: statuses[0]["manifest"]["applied_version"])
+    end_time = time.monotonic() + RELOAD_ROUND_COUNT * ROUND_SECONDS
+    while time.monotonic() < end_time:
+        client.predict("beam", {"camera": frame})
+        time.sleep(REQUEST_INTERVAL_SECONDS)
+
+
 def measure_node(paths, options):
     images, powers = load_samples(options.data_directory, SPLITS["test"], TEST_FRAME_COUNT, options.image_size)
     encoder, client = build_encoder(images.shape[1:], EMBEDDING_SIZE).eval(), connect_node(paths[0])
-    cores, peaks, durations, rounds = sorted(os.sched_getaffinity(0)), np.zeros(2), [], set()
+    cores, peaks, durations, rounds = sorted(os.sched_getaffinity(0)), np.zeros(2), [], {}
     with ExitStack() as stack:
         processes = []
         for path, node_cores in reversed(list(zip(paths, (cores[:2], cores[-1:]), strict=True))):
@@ -83,13 +101,18 @@ def measure_node(paths, options):
             node_ms = measure_duration_ms(client.predict, "beam", {"camera": frame})
             durations.append((node_ms, measure_duration_ms(encoder, torch.tensor(frame))))
             for _ in range(4):
-                rounds.add((status := client.get_status())["round"])
+                rounds.setdefault((status := client.get_status())["round"], time.monotonic())
                 time.sleep(REQUEST_INTERVAL_SECONDS / 4)
         scores.append(score_predictions(client.predict("beam", {"camera": images})[1], powers))
+        training_peaks, peaks[:] = peaks.copy(), 0
+        reload_node(paths[0], client, frame)
+    peak_names = "unreclaimable", "with_libraries"
     return {
-        "peak_mib": dict(zip(("unreclaimable", "with_libraries"), peaks.round().tolist(), strict=True)),
+        "peak_mib": dict(zip(peak_names, training_peaks.round().tolist(), strict=True)),
+        "reload_peak_mib": dict(zip(peak_names, peaks.round().tolist(), strict=True)),
         "p50_ms": dict(zip(("node", "plain"), np.median(durations, axis=0).round(1).tolist(), strict=True)),
         "largest_round_step": int(np.diff(sorted(rounds)).max()),
+        "longest_commit_gap_rounds": round(np.diff([*rounds.values(), end_time]).max() / ROUND_SECONDS, 1),
         "scores": scores,
         "served_sources": status["served_sources"],
         "entry_indices": [status["encoders"]["camera"][name] for name in ("entry_index", "trained_index")],

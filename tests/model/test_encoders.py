@@ -6,7 +6,7 @@ import torch
 from torch import nn
 
 from sheafmesh.config import EncoderDefinition
-from sheafmesh.model.encoders import create_initial_weights, get_encoder, get_encoder_layout
+from sheafmesh.model.encoders import create_initial_weights, get_encoder, get_encoder_layout, get_prototype
 from sheafmesh.model.predictor import encode_readings
 from tests.model.support import CNN, build_cnn, build_config, render_samples, train_model
 
@@ -61,6 +61,17 @@ def test_pretrained_weights_reproduce_the_saved_module(tmp_path):
     outputs = encode_readings(fleet, "camera", create_initial_weights(fleet, "camera"), readings)
 
     np.testing.assert_allclose(outputs, module.eval()(torch.from_numpy(readings)).detach(), atol=1e-4)
+
+
+def test_only_equal_weights_files_share_a_prototype(tmp_path):
+    modules, prototypes = [build_cnn(CNN.input_shape, 48) for _ in range(2)], []
+    for index, module in enumerate([modules[0], *modules]):
+        safetensors.torch.save_file(module.state_dict(), path := tmp_path / f"{index}.safetensors")
+        definition = msgspec.structs.replace(CNN, pretrained_modules=("",), pretrained_weights=str(path))
+        prototypes.append(get_prototype(build_config(camera=definition).fleet, "camera"))
+
+    assert prototypes[0] is prototypes[1]
+    assert prototypes[1].manifest != prototypes[2].manifest
 
 
 def test_running_statistics_follow_the_data_through_the_updates():

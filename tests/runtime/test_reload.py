@@ -136,6 +136,36 @@ def test_earlier_drivers_are_freed(run_node):
     asyncio.run(reload_repeatedly())
 
 
+def test_earlier_driver_is_freed_before_its_successor_has_a_model(run_node, monkeypatch):
+    async def reload_once():
+        async with run_node() as node:
+            await wait_for_condition(lambda: node.lifecycle._api._publisher._served)
+            reference = weakref.ref(node.driver)
+            monkeypatch.setattr(publisher.ModelPublisher, "_follow_driver", lambda _: None)
+            await node.reload_driver()
+            await wait_for_condition(lambda: reference() is None)
+
+    asyncio.run(reload_once())
+
+
+def test_reload_under_a_tight_limit_waits_for_the_step_in_progress(run_node, monkeypatch):
+    async def reload_during_step():
+        async with run_node() as node:
+            await wait_for_condition(lambda: node.driver.node.served)
+            previous, step_event = node.driver, threading.Event()
+            previous.memory_plan = previous.memory_plan._replace(has_exclusive_passes=True)
+            step = previous._scheduler._executor.submit(step_event.wait, TIMEOUT_SECONDS)
+            monkeypatch.setattr(lifecycle, "verify_encoders", lambda _: step_states.append(step.done()))
+            asyncio.get_running_loop().call_later(2, step_event.set)
+            await node.reload_driver()
+
+    step_states = []
+    monkeypatch.setattr("sheafmesh.runtime.daemon.driver.STOP_TIMEOUT_SECONDS", TIMEOUT_SECONDS)
+    asyncio.run(reload_during_step())
+
+    assert step_states == [True]
+
+
 def test_last_model_is_published_before_the_next_driver_starts(run_node, monkeypatch):
     def create_file_slowly(*arguments, create_file=publisher.create_model_file):
         time.sleep(0.5)

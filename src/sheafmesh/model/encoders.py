@@ -29,7 +29,7 @@ from sheafmesh.model.dense import is_plain_mlp
 from sheafmesh.model.device import Vector, download_vector, move_prototype
 from sheafmesh.model.hidden_state import verify_hidden_state
 from sheafmesh.model.layout import split_complex_tensor
-from sheafmesh.model.manifest import get_state_tensors
+from sheafmesh.model.manifest import get_state_tensors, hash_weights_file
 from sheafmesh.model.mlp import build_mlp_encoder
 from sheafmesh.model.parameter_memory import ParameterMemory, allocate_zeros
 from sheafmesh.model.parameters import SCALES
@@ -62,6 +62,8 @@ __all__ = [
 MAX_CACHED_ENCODERS = 32
 
 _global_hook_lock = threading.RLock()
+# By their source, with the digest of the weights file in place of its path.
+_pretrained_prototypes = weakref.WeakValueDictionary[bytes, Prototype]()
 
 
 class Encoder:
@@ -337,6 +339,24 @@ def _build_prototype(cache_key: bytes, device: str) -> Prototype:
     if device != "cpu":
         with torch.random.fork_rng(devices=()):
             return move_prototype(_build_prototype(cache_key, "cpu"), device, source.create_example())
+    # A publication gives the same weights another path. A second prototype would keep them in memory twice.
+    content_key = _encode_content_key(source)
+    prototype = _pretrained_prototypes.get(content_key) or _build_verified_prototype(source)
+    if content_key:
+        _pretrained_prototypes[content_key] = prototype
+    return prototype
+
+
+def _encode_content_key(source: EncoderSource) -> bytes:
+    """Return b"" without a readable weights file. The build reports an unreadable one."""
+    with suppress(OSError):
+        if digest := hash_weights_file(source.definition.pretrained_weights):
+            definition = msgspec.structs.replace(source.definition, pretrained_weights=digest)
+            return msgspec.msgpack.encode(msgspec.structs.replace(source, definition=definition))
+    return b""
+
+
+def _build_verified_prototype(source: EncoderSource) -> Prototype:
     for inherited in source.definition.list_inherited_logs():
         with suppress(ValueError):  # An edited definition is a new encoder, which inherits nothing.
             prototype = build_prototype(msgspec.structs.replace(source, rules=inherited.rules))

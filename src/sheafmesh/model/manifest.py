@@ -67,7 +67,10 @@ class EncoderManifest(msgspec.Struct, frozen=True, kw_only=True):
 
 def hash_weights_file(path: str | None) -> str | None:
     """Return the `weights_digest` of a manifest. The file also holds frozen parameters, which no engine compares."""
-    return path and hashlib.blake2b(Path(path).read_bytes(), digest_size=2 * DIGEST_BYTES).hexdigest()
+    if not path:
+        return path
+    with Path(path).open("rb") as file:
+        return hashlib.file_digest(file, lambda: hashlib.blake2b(digest_size=2 * DIGEST_BYTES)).hexdigest()
 
 
 def get_state_tensors(module: nn.Module) -> dict[str, Tensor]:

@@ -164,3 +164,7 @@ class ThreadScheduler:
     def stop_steps(self) -> None:
         """Start no further step. Any thread may call this."""
         self._is_stopped = True
+
+    def get_stop_future(self) -> concurrent.futures.Future[None]:
+        """After `stop_steps`, return a future that resolves once the step in progress has ended."""
+        return self._executor.submit(lambda: None)

@@ -205,7 +205,12 @@ class NodeDriver:
             self._set_timer(math.inf)
             self._scheduler.stop_steps()
         if self._job_task is not None:
-            await asyncio.wait([self._job_task], timeout=STOP_TIMEOUT_SECONDS)
+            work, timeout_seconds = list[asyncio.Future[None]]([self._job_task]), STOP_TIMEOUT_SECONDS
+            # Abandoned work keeps this node's vectors and activations in memory, beside those of its successor.
+            if self.needs_successor and self.memory_plan.has_exclusive_passes:
+                work.append(asyncio.wrap_future(self._scheduler.get_stop_future()))
+                timeout_seconds += self.config.fleet.round_seconds
+            await asyncio.wait(work, timeout=timeout_seconds)
             self._job_task.cancel()
         while self._tasks:
             await asyncio.wait(self._tasks)

@@ -1,6 +1,7 @@
 """The directory beside `identity_file` with the latest manifest, its blobs, its weights files and the overlay."""
 
 import errno
+import io
 import logging
 import shutil
 from collections.abc import Iterable
@@ -88,7 +89,8 @@ class PublishedFiles(BlobDirectory):
 
     def write_weights_file(self, blob: Blob) -> None:
         """Write the content of a complete blob where an overlay expects it, unless that file is intact."""
-        path, content = self._directory / get_weights_filename(blob.info), b"".join(blob.iterate_content())
+        (stream := io.BytesIO()).writelines(blob.iterate_content())  # `bytes.join` would hold the content twice.
+        path, content = self._directory / get_weights_filename(blob.info), stream.getvalue()
         if not path.exists() or path.read_bytes() != content:
             verify_free_space(self._identity_path.parent, len(content) * 3 // 2)
             self._write_durably(path, content)

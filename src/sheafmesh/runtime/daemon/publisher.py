@@ -75,6 +75,9 @@ class _FileInputs(NamedTuple):
         return has_same_sketches and self.signatures == other.signatures and self.model.is_identical(other.model)
 
 
+_CompiledFile = tuple[io.FileIO, _FileInputs]
+
+
 class ModelPublisher:
     """Belongs to the node's loop. A server that `outlives_trainer` also gets a program for requests of any format."""
 
@@ -213,41 +216,44 @@ class ModelPublisher:
         return self._served is not None and (served.model is self._served.model and served.round == self._served.round)
 
     async def _compile_models(self) -> None:
-        compiled: tuple[io.FileIO, _FileInputs] | None = None
+        compiled: _CompiledFile | None = None
         while await self._needs_compilation.wait():
             self._needs_compilation.clear()
-            if (served := (driver := self._driver).node.served) is None:
-                continue
-            general = get_general_signature(driver.config)
-            signatures = sorted(
-                self._demand | ({general} if self._outlives_trainer and general.input_format else set())
-            )
-            # The trainer answers until the programs are compiled.
-            if awaits_programs := bool(signatures) and not self._may_server_answer():
-                signatures = []
-                self._needs_compilation.set()
-            self._compiling, withdrawn_count = served, driver.manifest.fitted_withdrawn_count
-            arguments = self._compiler, served.model, signatures, driver.example_readings, driver.reading_sketches
-            inputs = _FileInputs(served.model, signatures, driver.reading_sketches)
-            if compiled and compiled[0] is self._file and compiled[1].is_identical(inputs):
-                self._compiled_round = None if awaits_programs else served.round
-                self._publish_model(served, self._file, withdrawn_count)
-                continue
-            future = self._loop.run_in_executor(self._executor, create_model_file, *arguments)
-            start_time = read_node_seconds()
-            while not (await asyncio.wait([future], timeout=POLL_INTERVAL_SECONDS))[0]:
-                is_late = read_node_seconds() >= start_time + self._get_compilation_timeout()
-                if is_late or (signatures and self._is_previous_model_ending()):
-                    self._publish_model(self._driver.node.served)
-                    start_time = read_node_seconds()
-            file, latest = future.result(), driver.node.served
-            compiled = (file, inputs) if file else None
-            if latest and (self._compiling is served or self._is_published(served)):
-                self._awaits_programs = awaits_programs
-                self._compiled_round = None if awaits_programs else served.round
-                self._publish_model(latest if latest.round == served.round else served, file, withdrawn_count)
-            elif file:
-                file.close()
+            if served := self._driver.node.served:
+                compiled = await self._compile_model(self._driver, served, compiled)
+
+    async def _compile_model(
+        self, driver: NodeDriver, served: ServedModel, compiled: _CompiledFile | None
+    ) -> _CompiledFile | None:
+        """Publish `served`, and return the latest compiled file. After a reload, no frame may keep the old `driver`."""
+        general = get_general_signature(driver.config)
+        signatures = sorted(self._demand | ({general} if self._outlives_trainer and general.input_format else set()))
+        # The trainer answers until the programs are compiled.
+        if awaits_programs := bool(signatures) and not self._may_server_answer():
+            signatures = []
+            self._needs_compilation.set()
+        self._compiling, withdrawn_count = served, driver.manifest.fitted_withdrawn_count
+        arguments = self._compiler, served.model, signatures, driver.example_readings, driver.reading_sketches
+        inputs = _FileInputs(served.model, signatures, driver.reading_sketches)
+        if compiled and compiled[0] is self._file and compiled[1].is_identical(inputs):
+            self._compiled_round = None if awaits_programs else served.round
+            self._publish_model(served, self._file, withdrawn_count)
+            return compiled
+        future = self._loop.run_in_executor(self._executor, create_model_file, *arguments)
+        start_time = read_node_seconds()
+        while not (await asyncio.wait([future], timeout=POLL_INTERVAL_SECONDS))[0]:
+            is_late = read_node_seconds() >= start_time + self._get_compilation_timeout()
+            if is_late or (signatures and self._is_previous_model_ending()):
+                self._publish_model(self._driver.node.served)
+                start_time = read_node_seconds()
+        file, latest = future.result(), driver.node.served
+        if latest and (self._compiling is served or self._is_published(served)):
+            self._awaits_programs = awaits_programs
+            self._compiled_round = None if awaits_programs else served.round
+            self._publish_model(latest if latest.round == served.round else served, file, withdrawn_count)
+        elif file:
+            file.close()
+        return (file, inputs) if file else None
 
     def _publish_model(
         self, served: ServedModel | None, file: io.FileIO | None = None, withdrawn_count: int | None = None

@@ -9,6 +9,8 @@ import sys
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
 # The weight vectors of a large encoder are mapped, since they would fragment the heap (journal/memory.md).
 _MAX_HEAP_BLOCK_BYTES = 16 * 2**20
+# Each round replaces the buffer's arrays, whose sizes vary. In the heap they leave gaps that grow for hours.
+_MAX_COMPACT_HEAP_BLOCK_BYTES = 2**20
 _MAX_FREE_HEAP_BYTES = 256 * 2**20
 _THREAD_CACHE_TUNABLE = "glibc.malloc.tcache_count"
 
@@ -23,6 +25,12 @@ def configure_allocator() -> None:
         set_option(_M_ARENA_MAX, 1)
         set_option(_M_MMAP_THRESHOLD, _MAX_HEAP_BLOCK_BYTES)
         set_option(_M_TRIM_THRESHOLD, _MAX_FREE_HEAP_BYTES)
+
+
+def set_heap_block_limit(has_compact_heap: bool) -> None:
+    """Set the size from which blocks are mapped. A compact heap stays level, and adds a tenth to a job's CPU time."""
+    if set_option := getattr(ctypes.CDLL(None), "mallopt", None):
+        set_option(_M_MMAP_THRESHOLD, _MAX_COMPACT_HEAP_BLOCK_BYTES if has_compact_heap else _MAX_HEAP_BLOCK_BYTES)
 
 
 def restart_without_thread_cache() -> None:

@@ -1,8 +1,12 @@
 """One limit sizes a node's buffer, queues, caches and optional models."""
 
 import math
+import platform
 import re
+import subprocess
+import sys
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -10,8 +14,11 @@ from sheafmesh.config import EncoderDefinition, InputError, apply_overrides
 from sheafmesh.model.memory_plan import MemoryPlan, plan_memory
 from sheafmesh.model.parameters import MEBIBYTE
 from sheafmesh.model.rows import get_row_cost
+from sheafmesh.node.learner import Learner
 from sheafmesh.runtime.daemon import memory_limit
 from sheafmesh.runtime.daemon.memory_limit import apply_memory_limit, read_cgroup_memory_limit
+from sheafmesh.storage.types import SampleBatch
+from sheafmesh.tasks import get_tasks
 from sheafmesh.testbed.deployment import Deployment
 from sheafmesh.testbed.scenario import parse_scenario
 
@@ -93,3 +100,57 @@ def test_passes_of_a_cnn_have_fewer_rows_under_a_small_limit():
         )
 
     assert row_counts[0] == row_counts[1] > 2 * row_counts[2]
+
+
+def build_forecast_config(limit_mib):
+    """Its heads have 4,096 outputs: the scores and the powers of 256 beams at 8 horizons."""
+    config = build_config(limit_mib)
+    arguments = {"beam_count": 256, "horizons_seconds": list(range(1, 9)), "predicts_powers": True}
+    tasks = {"beam": replace(config.fleet.tasks["beam"], arguments=arguments)}
+    return replace(config, fleet=replace(config.fleet, tasks=tasks), tasks=("beam",))
+
+
+def test_heads_with_many_outputs_limit_the_rows_or_are_refused():
+    row_counts = [plan_memory(build_forecast_config(limit_mib)).buffer_row_count for limit_mib in (1024, 2048, 8192)]
+
+    assert 256 < row_counts[0] < 1024 < row_counts[1] < row_counts[2] == math.inf
+    assert plan_memory(build_config(600)).buffer_row_count == math.inf
+    with pytest.raises(InputError, match=r"heads with 4096 outputs needs \d+ MiB .* is 600 MiB"):
+        apply_memory_limit(build_forecast_config(600))
+
+
+def test_learner_trains_on_the_planned_row_count():
+    config, rng = build_forecast_config(800), np.random.default_rng(0)
+    row_count = plan_memory(config).buffer_row_count
+    inputs = {name: rng.random((2 * row_count, *config.get_input_shape(name)), np.float32) for name in config.sensors}
+    labels = get_tasks(config)["beam"].convert_labels(rng.integers(256, size=(2 * row_count, 8)))
+
+    (buffer := Learner(config, {}, None, 0)._trainer.buffer).add_samples(SampleBatch(inputs, {"beam": labels}))
+
+    assert 0.9 * row_count < len(buffer.samples) <= row_count
+
+
+def test_heap_is_compact_only_under_a_small_limit_without_a_module():
+    config = build_config(1024)
+    fleet = replace(config.fleet, encoders={"camera": EncoderDefinition(input_shape=(224, 224, 3))})
+    configs = config, build_config(8192), replace(config, fleet=fleet, sensors=("camera",))
+
+    assert [plan_memory(item).has_compact_heap for item in configs] == [True, False, False]
+
+
+@pytest.mark.skipif(platform.libc_ver()[0] != "glibc", reason="only glibc has the setting")
+@pytest.mark.parametrize("has_compact_heap", [False, True])
+def test_compact_heap_returns_freed_arrays_between_live_ones(has_compact_heap):
+    script = f"""
+import numpy as np, psutil
+from sheafmesh.allocator import configure_allocator, set_heap_block_limit
+configure_allocator()
+set_heap_block_limit({has_compact_heap})
+arrays = [np.ones(2**21, np.uint8) for _ in range(64)]
+initial_bytes = psutil.Process().memory_info().rss
+del arrays[::2]
+print((initial_bytes - psutil.Process().memory_info().rss) // 2**20)
+"""
+    released_mib = int(subprocess.check_output([sys.executable, "-c", script]))
+
+    assert (released_mib > 48) == has_compact_heap

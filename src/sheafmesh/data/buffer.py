@@ -1,6 +1,7 @@
 """A node's training samples in memory."""
 
 import hashlib
+import math
 from bisect import bisect_right
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
@@ -101,10 +102,13 @@ class SampleBuffer:
 
     Of each scene, `MAX_SCENE_ROWS` with its label frequencies train. `withdrawn_row_count` is the latest replacement's
     `withdrawn_count`. `held_out` follows `get_rows`, and must be as durable as the encoders that train on those.
+    `max_row_count` lowers `MAX_BUFFERED_ROWS`.
     """
 
-    def __init__(self, config: NodeConfig, held_out: HeldOutState | None = None) -> None:
-        self._config, self.held_out = config, held_out or HeldOutState()
+    def __init__(
+        self, config: NodeConfig, held_out: HeldOutState | None = None, max_row_count: float = math.inf
+    ) -> None:
+        self._config, self.held_out, self._max_row_count = config, held_out or HeldOutState(), max_row_count
         self._sequences, self._next_sequence, self._first_stored_sequence = Column((), np.int64), 0, 0
         self.added_row_count = self.withdrawn_row_count = self._replaced_row_count = 0
         self._unrelated_withdrawal_counts: Mapping[str, int] = {}
@@ -304,7 +308,7 @@ class SampleBuffer:
 
         def exceeds_capacity(rows: Indices) -> bool:
             limit_bytes = self._config.settings.storage.buffer_limit_bytes
-            return len(rows) > MAX_BUFFERED_ROWS or int(row_bytes[rows].sum()) > limit_bytes
+            return len(rows) > min(MAX_BUFFERED_ROWS, self._max_row_count) or int(row_bytes[rows].sum()) > limit_bytes
 
         if exceeds_capacity(kept := np.arange(len(scenes))):
             limits = range(2, MAX_BUFFERED_ROWS + 1)

@@ -14,6 +14,7 @@ from sheafmesh.data.held_out import HELD_OUT_RECORD, HeldOutState
 from sheafmesh.data.identity_cache import IdentityCache
 from sheafmesh.data.merging import merge_batches
 from sheafmesh.model.embeddings import EmbeddingCache
+from sheafmesh.model.memory_plan import plan_memory
 from sheafmesh.model.parameters import LIMITS
 from sheafmesh.model.scheduling import Scheduler
 from sheafmesh.model.state import ModelState, TrainingPlan, TrainingResult, UpdatePlan, UpdateResult
@@ -95,7 +96,7 @@ class Learner:
         embeddings: EmbeddingCache | None = None,
     ) -> None:
         self._live_scorer = LiveScorer(config, live_score_record)
-        buffer = SampleBuffer(config, HeldOutState.decode_record(held_out_record))
+        buffer = SampleBuffer(config, HeldOutState.decode_record(held_out_record), plan_memory(config).buffer_row_count)
         self._trainer = Trainer(config, seed, scheduler, buffer, embeddings)
         self._sheaf = Sheaf(
             config, STALKS[config.settings.sheaf.mode], sheaf_state, seed, private, self._trainer.count_scenes

@@ -8,6 +8,7 @@ from sheafmesh.data.declared_changes import LocatedChange
 from sheafmesh.data.held_out import HELD_OUT_RECORD, HeldOutState
 from sheafmesh.mixture.records import decode_selection, get_slot_keys
 from sheafmesh.mixture.selection import Origin, Slot, Source, build_mixture
+from sheafmesh.model.memory_plan import plan_memory
 from sheafmesh.model.progress import AVERAGED_ROUND_COUNT
 from sheafmesh.model.state import ModelState, TrainingPlan, TrainingResult
 from sheafmesh.node import checkpoint
@@ -56,6 +57,7 @@ def refit_mixture(
 
 
 def _load_buffer(config: NodeConfig, records: Mapping[str, bytes], samples: SampleBatch) -> SampleBuffer:
-    buffer = SampleBuffer(config, HeldOutState.decode_record(records.get(HELD_OUT_RECORD)))
+    held_out = HeldOutState.decode_record(records.get(HELD_OUT_RECORD))
+    buffer = SampleBuffer(config, held_out, plan_memory(config).buffer_row_count)
     buffer.add_samples(samples)
     return buffer

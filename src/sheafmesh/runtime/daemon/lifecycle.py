@@ -15,12 +15,14 @@ from pathlib import Path
 
 import torch
 
+from sheafmesh.allocator import set_heap_block_limit
 from sheafmesh.config import InputError, NodeConfig
 from sheafmesh.mesh.identity import Identity
 from sheafmesh.mesh.paths import LINK_TIMEOUT_ROUNDS
 from sheafmesh.migrations.database import open_store
 from sheafmesh.migrations.fleets import upgrade_config
 from sheafmesh.model.encoders import verify_encoders
+from sheafmesh.model.memory_plan import plan_memory
 from sheafmesh.node.core import Node
 from sheafmesh.runtime.daemon.cpu_quota import count_usable_cores, limit_default_executor
 from sheafmesh.runtime.daemon.driver import NodeDriver
@@ -89,6 +91,7 @@ class NodeLifecycle:
         torch.set_num_threads(min(config.settings.compute.thread_count, count_usable_cores()))
         verify_encoders(config)
         config = apply_memory_limit(config)
+        set_heap_block_limit(plan_memory(config).has_compact_heap)
         with ExitStack() as resources:
             store = resources.enter_context(open_store(config, self._lock_descriptor))
             link_timeout_seconds = LINK_TIMEOUT_ROUNDS * config.fleet.round_seconds

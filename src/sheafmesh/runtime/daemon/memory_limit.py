@@ -26,7 +26,7 @@ def read_cgroup_memory_limit(root: Path = Path("/")) -> float:
 
 
 def apply_memory_limit(config: NodeConfig) -> NodeConfig:
-    """Return `config` with a memory limit, and a buffer that fits in it. Raise `InputError` if the encoders do not."""
+    """Return `config` with a memory limit, and a buffer that fits in it. Raise `InputError` if the model does not."""
     settings, source = config.settings, "compute.memory_limit_bytes"
     if settings.compute.memory_limit_bytes is None:
         limits = (
@@ -40,7 +40,10 @@ def apply_memory_limit(config: NodeConfig) -> NodeConfig:
         verify_memory(config, source)
     except ValueError as error:  # Also that of an encoder which cannot be built.
         raise InputError(f"node {config.id}: {error}") from error
-    if (buffer_bytes := plan_memory(config).buffer_bytes) >= settings.storage.buffer_limit_bytes:
+    if (plan := plan_memory(config)).buffer_row_count < math.inf:
+        message = "node %s trains on up to %d samples, so that the heads of its tasks stay within %s"
+        logger.info(message, config.id, plan.buffer_row_count, source)
+    if (buffer_bytes := plan.buffer_bytes) >= settings.storage.buffer_limit_bytes:
         return config
     logger.info(
         "node %s trains on up to %d MiB of samples, to stay within %s", config.id, buffer_bytes / MEBIBYTE, source

@@ -48,9 +48,16 @@ class Target:
     source: SampleSource
     pid: int | None = None
     last_status: Record = field(default_factory=dict)
+    first_entry_times: dict[tuple[str, str], float] = field(default_factory=dict)  # By sensor and `entry_hash`.
     acknowledged_batches: list[int] = field(default_factory=list)
     server_kill_count: int = 0
     trainer_kill_count: int = 0
+
+    def update_status(self, operation: Record) -> None:
+        """Keep a status that succeeded, and the time at which the node first reported each entry."""
+        for sensor, encoder in operation["reply"]["encoders"].items():
+            self.first_entry_times.setdefault((sensor, encoder["entry_hash"]), operation["time"])
+        self.last_status = operation
 
     @property
     def server_generation(self) -> tuple[int | None, int]:
@@ -213,7 +220,7 @@ class Workload:
             operation = send_request(target, "GET", "/v1/status")
             self._recorder.write_record("status", **operation)
             if operation["status"] == 200:
-                target.last_status = operation
+                target.update_status(operation)
                 if operation["reply"]["round"] != queried_round:
                     queried_round = operation["reply"]["round"]
                     for task in target.source.tasks:

@@ -7,11 +7,12 @@ import random
 import signal
 import time
 from collections import defaultdict
+from collections.abc import Collection
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 
 from audit import full_disk, isolated, operations, probes, reconfiguration
-from audit.clients import Workload, record_resumed_rounds, send_request
+from audit.clients import Target, Workload, record_resumed_rounds, send_request
 from audit.exports import export_models, record_export
 from audit.fleet import ENVIRONMENT, INVENTORY, Fleet, Installation, enroll_fleet, find_free_ports, wait_until
 from audit.history import Record, Recorder
@@ -36,6 +37,22 @@ def compute_bound_rounds(definition: Record, installation: Installation) -> floa
             parameter_count += sum((inputs + 1) * outputs for inputs, outputs in itertools.pairwise(sizes))
     transfer_rounds = 2 * 0.7 * parameter_count / (0.4 * definition["budget_bytes"])
     return 2 + 6 + 4 + transfer_rounds + 3 * installation.diameter_hops * 0.15 / definition["round_seconds"]
+
+
+def do_holders_agree(targets: Collection[Target], heal_time: float, min_status_time: float) -> bool:
+    """Return whether each sensor's holders serve one entry, which none of them reported before `heal_time`.
+
+    `check_reconvergence` counts no earlier entry, so a fault that followed such an agreement would fail the heal.
+    """
+    hashes = defaultdict(set)
+    for target in targets:
+        if (status := target.last_status).get("time", 0) < min_status_time:
+            return False
+        for sensor, encoder in status["reply"]["encoders"].items():
+            if not encoder["is_in_sync"] or target.first_entry_times[sensor, encoder["entry_hash"]] < heal_time:
+                return False
+            hashes[sensor].add(encoder["entry_hash"])
+    return all(len(sensor_hashes) == 1 for sensor_hashes in hashes.values())
 
 
 class Schedule:
@@ -216,22 +233,16 @@ class Schedule:
 
     def _wait_for_agreement(self, name: str, is_full_bound: bool = False) -> None:
         """Record a heal, and apply no fault until the holders agree on a new entry, or until the bound."""
-        deadline = time.time() + self._bound_seconds
-        self._fleet.recorder.write_record("heal", name=name, deadline=deadline)
+        fleet, heal_time = self._fleet, time.time()
+        deadline = heal_time + self._bound_seconds
+        fleet.recorder.write_record("heal", name=name, time=heal_time, deadline=deadline)
         print(f"Waiting for agreement after: {name}", flush=True)
         self._sleep_rounds(3)
-        wait_until(lambda: not is_full_bound and self._do_holders_agree(), deadline - time.time())
 
-    def _do_holders_agree(self) -> bool:
-        hashes = defaultdict(set)
-        for target in self._fleet.targets.values():
-            if target.last_status.get("time", 0) < time.time() - self._fleet.round_seconds:
-                return False
-            for sensor, encoder in target.last_status["reply"]["encoders"].items():
-                if not encoder["is_in_sync"]:
-                    return False
-                hashes[sensor].add(encoder["entry_hash"])
-        return all(len(sensor_hashes) == 1 for sensor_hashes in hashes.values())
+        def has_converged() -> bool:
+            return do_holders_agree(fleet.targets.values(), heal_time, time.time() - fleet.round_seconds)
+
+        wait_until(lambda: not is_full_bound and has_converged(), deadline - time.time())
 
 
 def run_schedule(

@@ -118,6 +118,7 @@ Start with [the targets](targets.md) and [the run at full size](full-size.md).
 - [sample-deletion](sample-deletion.md): The earlier ways of identifying and deleting samples.
 - [sample-files](sample-files.md): Reading CSV, Parquet and MATLAB files by declared types.
 - [class-ids](class-ids.md): Storing labels by class id.
+- [known-issues-of-0.5.1](known-issues-of-0.5.1.md): Which of them declarations have ended, and the stores of six releases.
 - [sample-buffer](sample-buffer.md): Which samples stay in memory.
 - [normalization](normalization.md): Scaling readings of any unit.
 - [missing-values](missing-values.md): Readings that lack single values.

@@ -65,7 +65,7 @@ No link comes up between protocol versions, so only the operator's commands can 
 | Old clients' digest ids, and the return to 0.5.0 | Deleted with the old sample identity. |
 | The status 410 for a client of 0.4.0 | Kept, at 4 lines. It keeps no program running: without it, that client silently loses rows. |
 | Status fields that `status --fleet` does not require | Kept. The command polls both releases during an upgrade. |
-| `Tally.restorable_order` | Kept. It was added for 0.5.0, but also applies if a holder on another branch names a later target. Its removal was not tried. |
+| `Tally.restorable_order` | Kept. It was added for 0.5.0, but also applies if a holder on another branch names a later target. |
 
 Manifests are now signed under another prefix, which 0.5.1 refuses. Signatures under the first prefix stay valid, since nodes and fleet directories have stored them.
 

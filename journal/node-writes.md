@@ -50,7 +50,8 @@ After one sync, a lost sector and a sector that was never written leave the same
 | Sync the watermark through the page cache | 4,112, measured | 3.5 GB a day at 10 labels a second. It remains the fallback. |
 | **Sync it with direct I/O** | 512, measured | Chosen: 0.44 GB a day, and the strength of 139a2c3a. |
 
-The measurements are `write_bytes` of 500 writes on ext4. Flash programs at least a page for each sync, so its wear falls less than these bytes do.
+The second sync takes the median addition of one label from 0.5 to 0.9 ms, and that of 32 from between 1.3 and 2.0 to between 2.3 and 2.5, in three alternating runs on a busy machine.
+The bytes are `write_bytes` of 500 writes on ext4. Flash programs at least a page for each sync, so its wear falls less than these bytes do.
 
 ## Heads
 

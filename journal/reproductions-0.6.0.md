@@ -19,7 +19,7 @@ They ran on four cores of a busy AMD EPYC, two to six at a time. Every run is li
 | `export_exceeds_size_limit`, `earlier_promotion_forces_later_rollout`, `missing_node_directory_undoes_changes`, `removed_setting_stays_in_force`, `adapter_exception_crashes_node` | An overwritten file was refused. | [Fixed](sample-keys.md#an-overwritten-path); they pass unchanged. |
 | `added_npy_file_changes_source` | A further `.npy` file changed the source. | The same |
 | `two_outliers_rotate_all_labels` | 24 labels did not show an undeclared rotation. | [Fixed](site-changes.md#one-switch-for-the-whole-site); it passes unchanged. |
-| `unsynced_watermark_hides_lost_samples`, with its bit flipped in the last addition of the value log | A power cut and that damage lost 20 acknowledged samples without an error. 139a2c3a stops. | Detected from 64 kB on. A smaller addition is still lost, with a line in the log ([guarantees](../docs/guarantees.md)). |
+| `unsynced_watermark_hides_lost_samples`, with its bit flipped in the last addition of the value log | A power cut and that damage lost 20 acknowledged samples without an error. 139a2c3a stops. | [Fixed](node-writes.md#the-watermark); the node stops. |
 
 ## Twins
 
@@ -29,8 +29,8 @@ A twin is the script with the one change that the table names. All pass.
 | --- | --- | --- |
 | `turn_not_corrected_on_recorded_drives` | 13 drives give 56 points without a declaration. | `site antenna-moved`: 94 points |
 | `restart_discards_antenna_correction`, `retained_model_ignores_rotation_report` | Neighbours no longer report a rotation. | The same, and two labels in place of one, as in 0.5.0 |
-| `overwritten_recording_loses_first_rows` | It stores 140 of 180 rows, [a known issue](bugs/new-recording-repeats-earlier-file.md). | `--source=second --equal-rows=store` |
-| `growing_log_step_loses_rows` | It passes only because the changelog's step has changed. The earlier step leaves out 100 rows. | `--skip-rows=300 --equal-rows=store` |
+| `overwritten_recording_loses_first_rows` | It stored 140 of 180 rows. Since 3f514b7d it is [refused](bugs/new-recording-repeats-earlier-file.md), and passes unchanged. | `--source=second --equal-rows=store` |
+| `growing_log_step_loses_rows` | The changelog's earlier step left out 100 rows. Since 3f514b7d that step is [refused](bugs/growing-log-step-loses-rows.md). | `--skip-rows=300 --equal-rows=store` |
 | `equal_rows_of_two_files_are_merged` | Refused with the remedy, as in 0.5.0 | `--equal-rows=store` |
 | `moved_directory_breaks_pin`, `pin_fails_after_rollout_cleanup`, `in_place_encoder_corrupts_fp32_answers` | Their encoders need a declaration, as in 0.5.0. | That declaration |
 | `failed_pin_applies_after_kill`, `refused_deletion_applied_after_restart` | They inject their fault into the supervisor. | `SHEAFMESH_SINGLE_PROCESS=1` |

@@ -131,6 +131,8 @@ Of the 57 reproductions about files and corrections that were run on real proces
 For 100,000 positions, the declared keys alone took a first ingest from 22 to 8 s, since rows are checked once, in bulk, and indexed in sorted order. A repeat fell from 18 to 11 s, and to 7 with one query for 64 stored rows.
 The command had also imported PyTorch for one TOML file, which cost 3 s and 195 MiB. What remains is about 50 µs of Python for each row. The running node's time for frames did not change, and was not profiled.
 
+The check for coarse copies costs each request about 0.24 ms for each source that has corrections: a file of 100 rows took 6 ms with none, and 242 with 1,000.
+
 The migration of 100,000 samples took 2 s, and 170 bytes of write-ahead log for each.
 
 ## Next

@@ -95,8 +95,10 @@ All are lockstep runs without a network. The shares use the 0.1M references, so 
 | An unchanged site loses under 0.5 | 0.0 on the real sites. An audit's stationary site lost 4 points to a false expert; since the fix, none of 500 offline estimates is false | Met. |
 | `drift.toml` both ways | At round 200, seed 0: 74.9 points declared, 42.8 undeclared, and 65.9 with 0.5.1 | Run. Declared, it closes 99% of the gap. Undeclared, with 5 labels a node, it loses 23 points against 0.5.1 and misses its expectation. |
 | Labels are stored by class id, and no change of configuration rewrites one | 42 cases of earlier bugs and random steps agree with a model; the five known issues are gone. On 300 random histories of 0.5.1 that were not tuned on, every store trains the same classes ([class ids](class-ids.md)) | Met. It saved about 220 lines, not 600. |
-| No code only for old programs and mixed fleets; old nodes misread no manifest | Four real nodes of 0.5.1 upgraded in two areas without a loss, and refused the new manifest | Met, except for three small parts that [the entry](class-ids.md#code-for-old-programs-and-mixed-fleets) names. |
-| Sample keys without content | A model agrees on 110 seeds, and the stores of all six releases take their grown files. `ingest` is 3 to 5 times as fast for small rows ([sample keys](sample-keys.md)) | Met, except for unnamed arrays, an overwritten path, a backup under other keys and the samples from before 0.5.0. Two reproductions need their twins to lose no row. |
+| No code only for old programs and mixed fleets; old nodes misread no manifest | Four real nodes of 0.5.1 upgraded in two areas without a loss, and refused the new manifest | Met, except for three small parts that are [not safe to delete](known-issues-of-0.5.1.md#mixed-fleets). |
+| Sample keys without content | A model agrees on 110 seeds, and the stores of all six releases take their grown files. `ingest` is 3 to 5 times as fast for small rows ([sample keys](sample-keys.md)) | Met, except for unnamed arrays, an overwritten path, a backup under other keys and the samples from before 0.5.0. The two reproductions that lost rows are now refused with their remedies. |
+| The known issues of these mechanisms are gone or refused | Of 22, 17 are gone, 1 is refused in part, and 4 remain ([the table](known-issues-of-0.5.1.md)) | Missed. |
+| The stores of all six released commits open with the same samples, labels and deletions | All six, after a kill of the earlier node; one run each ([the check](known-issues-of-0.5.1.md#the-stores-of-the-six-releases)) | Met. |
 
 ## The planner and ONNX
 

@@ -5,7 +5,7 @@
 - Promises: C93
 - Scripts: `later_labels_evict_correction`
 - Found by: an independent model that tested the core
-- Tests: none since 0.6.0. Its [local experts](../site-changes.md) use the same rows as the correction that this entry describes.
+- Tests: expected to fail: `tests/model/test_site_changes.py::test_thousands_of_labels_from_elsewhere_do_not_end_an_obstacles_expert`. The [local experts](../site-changes.md) of 0.6.0 use the same rows as the correction that this entry describes.
 
 ## How it showed
 

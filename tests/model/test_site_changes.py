@@ -183,3 +183,9 @@ def test_program_and_export_convert_the_unit_and_answer_with_the_experts(tmp_pat
     program = Compilation(CONFIG).get_program(model, "beam", inputs)
     np.testing.assert_allclose(program.run_steps(inputs)[0], expected, atol=1e-3)
     np.testing.assert_allclose(load_exported_model(CONFIG, model, tmp_path)(inputs["sensor"]), expected, atol=1e-3)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/history-drops-obstacle.md")
+def test_thousands_of_labels_from_elsewhere_do_not_end_an_obstacles_expert(monkeypatch):
+    monkeypatch.setattr(SiteModel, "_check_labels", lambda _: None)  # Only some of so many rows train.
+    run_history(0, [OBSTACLE, SETTLE, ("add_labels", 12_000, [0])])

@@ -126,7 +126,8 @@ class Sequencer:
         self._order = order
         targets = [tally.order_target] if tally.order_target else []
         if tally.restorable_order == order.round and all(item.entry_id != order.entry_id for item in targets):
-            targets.insert(0, OrderTarget(order.round, order.point_round, order.entry_id))  # Of an earlier release.
+            # The tally keeps only the greatest target, which may be a point of another branch.
+            targets.insert(0, OrderTarget(order.round, order.point_round, order.entry_id))
         retraining_round = self._relay.state.position.head.fields.progress.retraining_round
         for target in targets:
             # A late survey may name a point of another branch, or one that a retraining has since dropped.

@@ -9,7 +9,8 @@ from msgspec.structs import replace
 from sheafmesh.mixture.selection import Source
 from sheafmesh.model.encoders import build_mlp_encoder
 from sheafmesh.model.kernel_head import STEPPED_KEY_PREFIX
-from sheafmesh.node import encoder_history, slots
+from sheafmesh.node import encoder_history, frozen_model, slots
+from sheafmesh.node.frozen_model import FrozenModel
 from sheafmesh.node.slot_backup import decode_backup, encode_backup
 from sheafmesh.runtime.daemon.slot_file import SlotFile
 from sheafmesh.storage.types import SampleSelection
@@ -278,3 +279,20 @@ def test_members_stay_and_train_on_samples_that_return_in_two_parts(simulation, 
 
     assert list_member_rounds(host) == expected
     assert not np.array_equal(get_members(simulation)[0].private["stepped/radar"], first_weights)
+
+
+@pytest.mark.parametrize("is_large", [False, True])
+def test_late_job_skips_the_replay_only_on_a_large_node(simulation, monkeypatch, is_large):
+    def replay_late(model, shared, *arguments, replay_steps=FrozenModel.replay_steps):
+        replay_steps(model, shared._replace(is_late=lambda: True), *arguments)
+        skip_flags.append(model.needs_replay)
+
+    skip_flags = []
+    monkeypatch.setattr(FrozenModel, "replay_steps", replay_late)
+    if is_large:
+        monkeypatch.setattr(frozen_model, "MEMORISED_LABEL_COUNT", ROW_COUNT // 2)
+
+    wait_until_ready(simulation, wipe_hosts(simulation, [0]), 12)
+
+    assert set(skip_flags) == {is_large}
+    assert [len(get_stepped_weights(member)) > 0 for member in get_members(simulation)] == [True, True]

@@ -18,6 +18,7 @@ from sheafmesh.mesh.revocation import Revocation
 from sheafmesh.migrations.database import open_store
 from sheafmesh.runtime.client import NodeRequestError, create_client
 from sheafmesh.runtime.daemon import erasure, lifecycle, publisher
+from sheafmesh.runtime.daemon.node_clock import read_node_seconds
 from sheafmesh.runtime.daemon.published_files import PublishedFiles
 from sheafmesh.runtime.fleet.revocations import read_revocations
 from sheafmesh.storage.errors import DirectoryLockedError
@@ -120,6 +121,18 @@ def test_stored_blocks_are_not_verified_on_the_event_loop(run_node, monkeypatch)
     info = asyncio.run(reload_with_published_file())
 
     assert {thread is threading.main_thread() for item, thread in threads if item == info} == {False}
+
+
+def test_manifest_that_arrives_just_before_a_reload_is_kept(run_node):
+    async def reload_after_manifest():
+        async with run_node() as node:
+            manifest = sign_manifest(FleetManifest(stable=FleetRevision(table={}, logs={}, files={})), 1, AUTHORITY)
+            node.driver.node.control.add_manifest(manifest, read_node_seconds())
+            await node.reload_driver()
+            await wait_for_condition(lambda: node.lifecycle._api.driver is node.driver)
+            assert node.driver.node.manifest_status.version == 1
+
+    asyncio.run(reload_after_manifest())
 
 
 def test_earlier_drivers_are_freed(run_node):

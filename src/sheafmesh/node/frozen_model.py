@@ -18,6 +18,7 @@ from sheafmesh.model.distillation import Distillation
 from sheafmesh.model.embeddings import EmbeddingCache
 from sheafmesh.model.fusion import FUSION_KEY
 from sheafmesh.model.kernel_schedule import MIN_ROW_COUNT
+from sheafmesh.model.mixing import MEMORISED_LABEL_COUNT
 from sheafmesh.model.parameters import STEPS
 from sheafmesh.model.reuse import renumber_rows
 from sheafmesh.model.site_tracking import SiteState
@@ -152,11 +153,15 @@ class FrozenModel:
         """Rebuild the stepped weights, which the backup omits, by repeating the steps of its `encoder_history`.
 
         `earlier` has the private parameters of the preceding snapshot, if any. Call `fit_heads` afterwards.
+        A late job skips rounds if the node serves, or has too many labels to gain much from them.
         """
+        may_skip = shared.is_serving or len(shared.buffer.samples) >= MEMORISED_LABEL_COUNT
+        if may_skip and shared.is_late() and (not earlier or are_steps_settling(earlier)):
+            return  # With no average to continue, `fit_heads` takes the last round's steps.
         encoders, label_count = self._model.encoders, min(self.slot.evidence.values(), default=0)
         *history, last = decode_history(self._saved.encoder_history, encoders)
         for index, weights in enumerate([*history, last._replace(served=encoders)]):
-            if index < len(history) and shared.is_serving and shared.is_late():
+            if index < len(history) and may_skip and shared.is_late():
                 continue
             self._model = replace(self._model, encoders=weights.served)
             plan = self._plan_refit(shared.buffer, site)

@@ -5,6 +5,7 @@ import importlib
 import logging
 import random
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
 from math import inf
@@ -119,6 +120,9 @@ class ManifestAgent:
             await self.poll_manifest()
             interval_seconds = AGENT.poll_interval_rounds * self._driver.config.fleet.round_seconds
             await asyncio.wait([self._driver.stopped], timeout=interval_seconds)
+        if manifest := self._distributor.manifest:  # The status may have reported it, so a successor must have it.
+            with suppress(OSError):
+                await self._store_manifest(manifest)
 
     async def poll_manifest(self) -> None:
         """Take the step that is due toward the latest manifest."""

@@ -16,6 +16,8 @@ BACKWARD_COST_RATIO = 2  # To a forward pass.
 _FLOPS_PER_BYTE = 4
 _DECOMPOSITION_COST_RATIO = 10  # Of a matrix decomposition to a product of such matrices.
 MIN_CHUNK_ROWS = 2  # Batch normalisation needs a second row.
+# The cost counts a pass's inputs once, but the module's copy and the sketches hold them up to five times.
+_MAX_CHUNK_VALUE_COUNT = 2**21
 
 
 class Cost(NamedTuple):
@@ -36,6 +38,11 @@ class Cost(NamedTuple):
         """Return the most rows that one pass may have."""
         row_count = min(LIMITS.chunk_activation_bytes / self.activation_bytes, LIMITS.chunk_flops / self.flops)
         return max(int(row_count), MIN_CHUNK_ROWS)
+
+
+def limit_chunk_rows(chunk_rows: int, value_count: int) -> int:
+    """Return at most `chunk_rows`, and fewer if the `value_count` inputs of each row would outweigh the activations."""
+    return min(chunk_rows, max(_MAX_CHUNK_VALUE_COUNT // max(value_count, 1), MIN_CHUNK_ROWS))
 
 
 def count_chunks(row_count: int, chunk_rows: int) -> int:

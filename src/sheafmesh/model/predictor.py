@@ -12,7 +12,7 @@ from torch import Tensor
 
 from sheafmesh.config import FleetDefinition, NodeConfig
 from sheafmesh.data.readings import are_readings_complete, find_present_readings, matches_readings
-from sheafmesh.model.cost import Cost, add_costs
+from sheafmesh.model.cost import Cost, add_costs, limit_chunk_rows
 from sheafmesh.model.encoders import Encoder, get_encoder
 from sheafmesh.model.failures import EncoderError
 from sheafmesh.model.kernel_head import set_kernel_dtype
@@ -174,6 +174,7 @@ class Predictor:
             ]
             return _merge_groups(groups)
         row_count, chunk_rows = len(next(iter(inputs.values()))), self.get_row_cost(inputs).get_chunk_rows()
+        chunk_rows = limit_chunk_rows(chunk_rows, sum(rows[:1].size for rows in inputs.values()))
         is_complete = are_readings_complete(inputs)
         try:
             with torch.no_grad():

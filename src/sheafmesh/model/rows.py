@@ -18,7 +18,7 @@ from sheafmesh.data.duplicates import Digests
 from sheafmesh.data.readings import EXAMPLE_LENGTH, create_example_readings, find_usable_rows
 from sheafmesh.data.stage import InputStage, get_state_key
 from sheafmesh.model.augmentation import is_color_image
-from sheafmesh.model.cost import BACKWARD_COST_RATIO, MIN_CHUNK_ROWS, Cost, add_costs, measure_cost
+from sheafmesh.model.cost import BACKWARD_COST_RATIO, Cost, add_costs, limit_chunk_rows, measure_cost
 from sheafmesh.model.encoders import Encoder, get_encoder, get_prototype
 from sheafmesh.model.failures import FailedRows
 from sheafmesh.model.memory_plan import plan_memory
@@ -33,8 +33,6 @@ from sheafmesh.tasks.isolation import has_user_code
 # The participation ratio of the rows' squared errors is a third of the rows for one Gaussian target.
 _MIN_PARTICIPATION_FRACTION = 1 / 3
 _MAX_STAGE_VALUE_COUNT = 2**19
-# The cost counts a pass's inputs once, but the module's copy and the sketches hold them up to five times.
-_MAX_CHUNK_VALUE_COUNT = 2**21
 _MAX_STEP_VALUE_COUNT = 2**22  # A step holds them three times, with the noise and their layout for the first layer.
 
 
@@ -119,7 +117,7 @@ class SensorRows:
         """Partition `indices` into rows of similar length that fit in one pass, if the mean row has `cost`."""
         for group in group_by_length(self.lengths[indices]):
             chunk_rows = cost.scale_rows(self.get_relative_lengths(indices[group]).max()).get_chunk_rows()
-            chunk_rows = min(chunk_rows, max(_MAX_CHUNK_VALUE_COUNT // self.value_count, MIN_CHUNK_ROWS))
+            chunk_rows = limit_chunk_rows(chunk_rows, self.value_count)
             for start in range(0, len(group), chunk_rows):
                 yield indices[group[start : start + chunk_rows]]
 

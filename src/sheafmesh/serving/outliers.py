@@ -35,7 +35,7 @@ MIN_DISTANCE = 1e-2
 CONSTANT_SCALE_FRACTION = 1e-4
 MAX_GAP_COUNT, MIN_GAP_RATIO = 4, 8.0
 MIN_CLUSTER_FRACTION = 1e-6  # Of the values' magnitude. Narrower clusters are discrete values with rounding errors.
-CHUNK_ROW_COUNT = 256
+CHUNK_ROW_COUNT, REFERENCE_CHUNK_ROW_COUNT = 256, 64
 # Nearly every ordinary reading is within the limit of one of these samples, and is then compared with no other.
 ANCHOR_COUNT = 48
 # For larger readings or batches, the arithmetic outweighs the calls that `AnchorScreen` saves.
@@ -104,13 +104,26 @@ def fit_reference(sketches: Matrix) -> SensorReference | None:
     scales = np.where(high > low, _measure_occupied_ranges(sketches.clip(low, high)), np.ptp(sketches, axis=0))
     scales = np.where(scales > 0, scales, np.maximum(CONSTANT_SCALE_FRACTION * np.abs(centre), 1e-12))
     points = (sketches - centre) / scales
-    squared_norms, indices = np.vecdot(points, points), np.arange(len(points))
-    distances = squared_norms[:, None] + squared_norms - 2 * points @ points.T
-    distances[np.abs(indices[:, None] - indices) <= min(len(points) // 16, MAX_EXCLUDED_NEIGHBOR_COUNT)] = np.inf
-    limit = max(DISTANCE_FACTOR**2 * float(np.quantile(distances.min(axis=1), DISTANCE_QUANTILE)), MIN_DISTANCE**2)
+    squared_norms = np.vecdot(points, points)
+    distances = _measure_neighbor_distances(points, squared_norms)
+    limit = max(DISTANCE_FACTOR**2 * float(np.quantile(distances, DISTANCE_QUANTILE)), MIN_DISTANCE**2)
     anchor_rows = slice(None, None, math.ceil(len(points) / ANCHOR_COUNT))
     anchors, anchor_limits = np.ascontiguousarray(-2 * points[anchor_rows].T), limit - squared_norms[anchor_rows]
     return SensorReference(centre, scales, points, squared_norms, limit, anchors, anchor_limits)
+
+
+def _measure_neighbor_distances(points: Matrix, squared_norms: Matrix) -> Matrix:
+    """Return each point's squared distance from the nearest one that is not close in time.
+
+    The whole matrix and its temporary copies would stay in the server's heap, at 30 MiB.
+    """
+    indices, minima = np.arange(len(points)), []
+    excluded_count = min(len(points) // 16, MAX_EXCLUDED_NEIGHBOR_COUNT)
+    for rows in np.array_split(indices, math.ceil(len(points) / REFERENCE_CHUNK_ROW_COUNT)):
+        distances = squared_norms[rows, None] + squared_norms - 2 * points[rows] @ points.T
+        distances[np.abs(rows[:, None] - indices) <= excluded_count] = np.inf
+        minima.append(distances.min(axis=1))
+    return np.concatenate(minima)
 
 
 def _measure_occupied_ranges(values: Matrix) -> Matrix:

@@ -125,7 +125,7 @@ The reference `central` uses this estimate for every move. On the six cases of `
 - An undeclared rotation takes about three times the labels that it did, and stays about 4 points short until it is declared. On the tuning camera, before the site's switch, it reached only 60 and 73 of 95 points at 64 and 128 labels.
 - A few drives cannot tell a rotation from another road, so the experts ignore them. They may still raise a suspicion, also a false one.
 - The synthetic city's large drifts move the road too, and often count as another road. With seed 4 and 8 labels a round, one of two nodes rose from 10 to 52 points in 10 rounds, and fell to 24 when its expert ended 8 rounds later.
-- [A road beside an obstacle](bugs/road-ends-local-expert.md) can end its expert.
+- A node [forgets an obstacle](bugs/history-drops-obstacle.md) after thousands of labels from elsewhere.
 - The model-based test's random histories stack four events. In 3 of the first 12 seeds, a part of the road is then under the test's accuracy; six of those seeds are in the suite. None has changed a label.
 - While an archive with unordered ids [returns in parts](bugs/partial-return-misplaces-declaration.md) after a wipe, up to 3% of its rows count as later ones.
 - The experts of `blockage` are tested only on stationary labels, and are off by default.
@@ -138,6 +138,5 @@ The reference `central` uses this estimate for every move. On the six cases of `
 
 1. Let the neighbours' suspicions of a move raise a node's alert, since a node with 5 labels cannot suspect one. That would shorten the time until an operator declares it.
 2. Answer a shifted area with the heads' outputs, shifted, from a head that is fitted on unshifted labels. The table stays about 4 points short at 128 labels.
-3. Test each later row against the earlier ones, which would keep an obstacle's rows beside a new road.
-4. Give `local` the experts.
-5. Measure the removal of `origins.py` and `magnification.py`.
+3. Give `local` the experts.
+4. Measure the removal of `origins.py` and `magnification.py`.

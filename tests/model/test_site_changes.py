@@ -20,9 +20,6 @@ TURN = ("turn_antenna", 5, False)
 DECLARED_TURN = (("turn_antenna", 5, True), ("add_labels", 4))
 OBSTACLE, NO_OBSTACLE = ("set_obstacle", 2, -10), ("set_obstacle", 2, 0)
 SETTLE = ("add_labels", 160)
-ROAD_ENDS_EXPERT = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/road-ends-local-expert.md"
-)
 
 HISTORIES = {
     "declared turn": [*DECLARED_TURN, CHECK, RESTART],
@@ -102,9 +99,9 @@ def test_named_history_keeps_the_invariants(name):
     run_history(0, HISTORIES[name])
 
 
-@ROAD_ENDS_EXPERT
-def test_road_beside_an_obstacle_does_not_end_its_expert():
-    run_history(1, [OBSTACLE, SETTLE, ("add_other_road", 80, 0, 0.24)])
+@pytest.mark.parametrize("seed", [1, 3])
+def test_road_beside_an_obstacle_does_not_end_its_expert(seed):
+    run_history(seed, [OBSTACLE, SETTLE, ("add_other_road", 80, 0, 0.24)])
 
 
 def draw_steps(rng):
@@ -123,7 +120,7 @@ def draw_steps(rng):
     return events[rng.integers(len(events))]
 
 
-@pytest.mark.parametrize("seed", [*range(5), pytest.param(5, marks=ROAD_ENDS_EXPERT)])
+@pytest.mark.parametrize("seed", range(6))
 def test_random_history_keeps_the_invariants(seed):
     rng = SiteModel(seed).rng
     run_history(seed, [step for _ in range(4) for step in (*draw_steps(rng), RESTART, CHECK)][:-1])

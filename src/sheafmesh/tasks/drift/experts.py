@@ -9,7 +9,7 @@ elsewhere only lower the evidence that it needs, or show that its new rows are o
    `site_switch.py` finds for the whole site.
 3. Steps 1 and 2 are repeated with the shifts undone, which gives references that blend no two periods.
 4. A change is discarded if `separation.py` tells its rows from the earlier ones by their readings, or has too few.
-   Rows that it tells apart are of another road, and the search is repeated without them.
+   Rows that it tells apart are of another road from that road's start on, and the search is repeated without them.
 5. A changed anchor answers with the mean of the nearest targets under its last expert.
 
 journal/site-changes.md has the effect of each step.
@@ -24,7 +24,7 @@ from numpy.typing import NDArray
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.tasks.drift.observations import Indices, Neighborhoods, find_frame_gaps
 from sheafmesh.tasks.drift.protocols import LabelExperts
-from sheafmesh.tasks.drift.separation import measure_separation
+from sheafmesh.tasks.drift.separation import find_road_start, measure_separation
 from sheafmesh.tasks.drift.site_switch import SiteSwitch, adopt_site_switch, find_site_switch
 from sheafmesh.tasks.drift.switches import Evidence, are_similar, find_credible_paths, wrap_shifts
 from sheafmesh.tasks.features import compute_squared_distances
@@ -124,6 +124,7 @@ def find_local_changes(
     changes, is_other_road = _search_rows(experts, points, readings, targets)
     if not is_other_road.any():
         return changes
+    is_other_road[: find_road_start(_measure_road_distances(points, ~is_other_road), is_other_road)] = False
     rows = np.flatnonzero(~is_other_road)
     if (changes := _search_rows(experts, points[rows], readings[rows], targets[rows])[0]) is None:
         return None
@@ -142,6 +143,15 @@ def find_local_changes(
         np.pad(changes.answers, ((0, len(road_anchors)), (0, 0))),
         rotation and rotation._replace(first_row=int(rows[rotation.first_row])),
     )
+
+
+def _measure_road_distances(points: FloatArray, is_on_road: Mask) -> FloatArray:
+    """Return each row's squared distance from the nearest other row among a sample of those of `is_on_road`."""
+    points, rows = points - points.mean(axis=0), np.flatnonzero(is_on_road)
+    rows = rows[_select_anchors(len(rows))]
+    distances = compute_squared_distances(points[rows], points)
+    distances[np.arange(len(rows)), rows] = np.inf
+    return np.asarray(distances.min(axis=0))
 
 
 def _select_anchors(row_count: int) -> Indices:

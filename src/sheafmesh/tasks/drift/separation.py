@@ -16,6 +16,9 @@ from sheafmesh.storage.types import FloatArray
 MAX_DIMENSION_COUNT = 4
 MIN_VARIANCE_RATIO = 1e-8  # To the largest principal component. Less is rounding error.
 
+# The standard errors by which a new road's rows must be further from the earlier road than the rows before them.
+MIN_ROAD_START_Z_SCORE = 5.0
+
 Matrix = NDArray[np.float64]
 
 
@@ -50,6 +53,23 @@ def measure_separation(
     differences = _average_points(offsets, later) - _average_points(offsets, earlier)
     squared_distances = np.vecdot(differences, np.linalg.solve(covariances, differences[..., None])[..., 0])
     return Separation(squared_distances * observation_counts / points.shape[2], observation_counts)
+
+
+def find_road_start(distances: FloatArray, is_separated: NDArray[np.bool_]) -> int:
+    """Return the first row of the other road, or 0 unless some rows of `is_separated` clearly precede it.
+
+    A road that opens beside a changed area makes the test separate that area's rows too. `distances` has each row's
+    distance from the earlier road. Its rank among those of that road's rows rises when the other one starts.
+    """
+    rows, own_distances = np.flatnonzero(is_separated), np.sort(distances[~is_separated])
+    if len(rows) < 2:
+        return 0
+    sums = np.cumsum(own_distances.searchsorted(distances[rows]) / len(own_distances))
+    counts = np.arange(1, len(rows))
+    earlier_means, later_means = sums[:-1] / counts, (sums[-1] - sums[:-1]) / counts[::-1]
+    z_scores = (later_means - earlier_means) / np.sqrt((1 / counts + 1 / counts[::-1]) / 12)
+    index = int(z_scores.argmax())
+    return int(rows[index + 1]) if z_scores[index] > MIN_ROAD_START_Z_SCORE else 0
 
 
 def _project_readings(readings: FloatArray) -> Matrix:

@@ -135,3 +135,6 @@ At 0c5019ad, 3 of 200 fresh fault-free fleets fail. These are their runs at a8a6
 | 4120158 | 3.0 | 11 distinct labels, stored many times. It scores 48.7 in round 5, before its first snapshot, and 39 to 43 from then on. |
 | 4120159 | passes; it had lost 2.3 | Its run has probably only taken another course. |
 | 4120180 | 2.3 | 12 labels at first. It peaks at 72.8 in round 50, and falls steadily to 70.0 in round 100. |
+
+At bfc9cc1b, another node of fleet 34 loses 2.3 points. It has 61 blockage labels, scores 65.5 in round 5, before its first snapshot, and settles at 62. Stacking gives that snapshot, which scores 64.5, no weight from round 21 on.
+No fix was tried. The test of that fleet expects this loss too.

@@ -5,10 +5,10 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 
 | state | rank 1 | rank 2 | rank 3 |
 | --- | --- | --- | --- |
-| open | 3 | 28 | 17 |
+| open | 3 | 27 | 17 |
 | given up | 0 | 1 | 2 |
 | closed as a limit | 0 | 3 | 6 |
-| fixed | 154 | 317 | 251 |
+| fixed | 154 | 319 | 251 |
 
 | rank | bug | state |
 | --- | --- | --- |
@@ -17,7 +17,8 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 1 | [With a copy of `node.toml`, `ingest` and `samples delete` succeed and never reach the node](bugs/copied-config-hides-node.md) | fixed, except for the copies under Limit, for which no fix is possible; the rest is open |
 | 1 | [A city's served encoders stop learning after their first 16 entries](bugs/city-stops-learning.md) | fixed |
 | 2 | [After a wipe, samples that return only in part can count as later than a declared change](bugs/partial-return-misplaces-declaration.md) | fixed; with unordered ids, up to 3% of the samples still count as later |
-| 2 | [A new road beside an obstacle ends that obstacle's expert](bugs/road-ends-local-expert.md) | open; fixed where the two roads' rows have their own anchors |
+| 2 | [A new road beside an obstacle ends that obstacle's expert](bugs/road-ends-local-expert.md) | fixed; no release had it |
+| 2 | [A wiped node in a trained fleet scores lower for its first rounds](bugs/wipe-lowers-first-scores.md) | fixed |
 | 2 | [Thousands of later labels displace those that show an obstacle](bugs/history-drops-obstacle.md) | open |
 | 2 | [A drifting position overrides a better sensor](bugs/drifting-position.md) | fixed for most drives in recorded order; open for two whose errors agree along the road, for some shuffled drives, and for masks with about 100 labels |
 | 2 | [A heal across several failing links in series can miss its bound](bugs/heal-across-failing-links.md) | open: across links in series that are each down a fifth of the time, 4% of the forks outlast the bound, from 20% and then 7%. |

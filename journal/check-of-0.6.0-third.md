@@ -14,7 +14,7 @@ No run lost or changed an acknowledged sample. **No audit passed completely.** T
 | On a full disk, a deletion freed no space, and the node committed no further round. 139a2c3a recovers. | 2 | Fixed in e28f12d4, and rerun |
 | While writes failed, listing and exporting samples got 503. 139a2c3a answers. | 2 | Fixed in 1adead98, and rerun |
 | A deletion that selected only evicted samples left their readings in the value log. | 2 | Fixed in e28f12d4, and rerun |
-| A wiped node with 600 samples served 2.1 to 2.6 points below its best in its first 3 rounds. | 2 | **Open**, and not diagnosed. It recovered when its position encoder went from entry 78 to 86. |
+| A wiped node with 600 samples served 2.1 to 2.6 points below its best in its first 3 rounds. | 2 | It recovered when its position encoder went from entry 78 to 86. Simulations of that fleet [had two causes](bugs/wipe-lowers-first-scores.md) of such a loss, which are fixed. |
 | `samples delete` on a killed node leaves its last model in `/dev/shm`. | 3 | Found by reading the code. The manual now says that the command removes it; not verified. |
 | `samples list` showed one best beam for a label with three horizons. | 3 | Fixed in 99cda71a; not rerun |
 

@@ -9,10 +9,18 @@ from sheafmesh.model import kernel
 from sheafmesh.model.export import export_model
 from sheafmesh.model.fitting import compute_task_features
 from sheafmesh.model.heads import fit_task_head
-from sheafmesh.model.kernel_head import KERNEL_KEY_PREFIX, STEPPED_KEY_PREFIX, compute_prior_head
-from sheafmesh.model.mixing import compute_kernel_weight
+from sheafmesh.model.kernel_head import (
+    KERNEL_KEY_PREFIX,
+    SHARED,
+    STEPPED,
+    STEPPED_KEY_PREFIX,
+    TUNING_KEY_PREFIX,
+    compute_prior_head,
+)
+from sheafmesh.model.mixing import _compute_encoder_shares, compute_kernel_weight
 from sheafmesh.model.predictor import Predictor
 from sheafmesh.model.state import LogEvidence, TrainingPlan
+from sheafmesh.model.stepped import continue_steps
 from sheafmesh.node.saved_model import encode_arrays
 from sheafmesh.sheaf.pull import Prior, pull_head
 from sheafmesh.storage.types import SampleBatch
@@ -176,6 +184,30 @@ def test_heads_on_another_branch_are_those_of_a_first_round():
 
     actual, expected = (score_model(CONFIG, model, TEST_SAMPLES).beam for model in models)
     assert actual > expected - 2
+
+
+@pytest.mark.parametrize(("encoder_seed", "is_continued"), [(0, True), (1, False)])
+def test_tuning_of_an_earlier_model_continues_only_near_its_encoders(encoder_seed, is_continued):
+    trainer = create_trainer(CONFIG, render_samples(CONFIG, 60))
+    earlier, key = fit_rounds(trainer, 8).model.private, f"{TUNING_KEY_PREFIX}beam/{SHARED}"
+    earlier = {**earlier, key: earlier[key] + 4}
+    model = trainer.train_round(create_encoders(build_config(CONFIG.sensors, seed=encoder_seed)), {}, None).model
+
+    tuning = continue_steps(model, earlier, label_count=50_000)[key]
+
+    earlier_distance, own_distance = (np.linalg.norm(tuning - private[key]) for private in (earlier, model.private))
+    assert (earlier_distance < own_distance) == is_continued
+
+
+@pytest.mark.parametrize(
+    ("row_count", "stepped_scale", "expected_share"), [(50, 1.05, 0.5), (50, 2, 0), (50, 0.5, 1), (10, 2, 0.5)]
+)
+def test_encoder_heads_have_equal_shares_unless_one_has_a_far_higher_error(row_count, stepped_scale, expected_share):
+    residuals = np.random.default_rng(0).normal(size=(row_count, 8))
+
+    shares = _compute_encoder_shares({SHARED: residuals, STEPPED: stepped_scale * residuals})
+
+    assert shares == pytest.approx({SHARED: 1 - expected_share, STEPPED: expected_share})
 
 
 def test_frozen_refit_keeps_the_stepped_weights(result):

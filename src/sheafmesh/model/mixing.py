@@ -23,7 +23,7 @@ MEMORISED_LABEL_COUNT = 600
 # or over this range of the error that the kernels remove, as if they removed none on this many more rows.
 GAIN_RANGE = (0.13, 0.23)
 GAIN_ROW_COUNT = 30
-# The stepped weights' share rises from a half to its fitted value over this range of the shared ones' relative error.
+# The stepped weights' share moves from a half to its fitted value over this range of the higher error over the lower.
 ERROR_RATIO_RANGE = (1.3, 1.8)
 MIN_SHARE_ROW_COUNT = 16
 # The readings' prior weight is this times the square of the variance that they explain, and is worth this many rows.
@@ -69,15 +69,16 @@ def compute_source_weights(
 
 
 def _compute_encoder_shares(residuals: Mapping[str, FloatArray]) -> dict[str, float]:
-    """Return equal shares for the heads on the shared and the stepped weights, unless the former's error is far higher.
+    """Return equal shares for the heads on the shared and the stepped weights, unless one's error is far higher.
 
-    That is so while the log's weights or running statistics are untrained.
+    The former's is while the log's weights or running statistics are untrained. The latter's can be while their average
+    has few rounds beside a trained log, as after a wipe.
     """
     if STEPPED not in residuals:
         return {SHARED: 1.0}
     shared, stepped = residuals[SHARED], residuals[STEPPED]
-    error_ratio = float(np.square(shared).sum()) / (float(np.square(stepped).sum()) + 1e-30)
-    error_ratio = error_ratio if len(shared) >= MIN_SHARE_ROW_COUNT else 1.0
+    errors = np.array([np.square(shared).sum(), np.square(stepped).sum()], np.float64)
+    error_ratio = float(errors.max()) / (float(errors.min()) + 1e-30) if len(shared) >= MIN_SHARE_ROW_COUNT else 1.0
     share = float(np.interp(np.nan_to_num(error_ratio), ERROR_RATIO_RANGE, (0.5, fit_weight(shared, stepped))))
     return {SHARED: 1 - share, STEPPED: share}
 

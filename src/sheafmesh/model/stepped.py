@@ -59,15 +59,17 @@ def continue_steps(
 ) -> Mapping[str, FloatArray]:
     """Return the private parameters of `model`, continuing the average in `earlier`, from an ancestor of its encoders.
 
-    That average decays with the encoders' movement since then, as it would have in the rounds between. Nothing
-    changes unless it has settled, and the average of `model` has not. `label_count` is as in `measure_movement`.
+    That average and the kernels' tuning decay with the encoders' movement since then, as they would have in the rounds
+    between. Nothing changes unless that average has settled, and the one of `model` has not. `label_count` is as in
+    `measure_movement`.
     """
     private = model.private
     if not are_steps_settling(private) or not has_stepped_weights(earlier) or are_steps_settling(earlier):
         return private
     fraction = math.exp(-_measure_distance(earlier, model.encoders) * _compute_unmemorised_fraction(label_count))
     arrays = {key: earlier[key] for key in earlier if key.startswith(TUNING_KEY_PREFIX)}
-    for key in (STEPPED_KEY_PREFIX + sensor for sensor in model.encoders):
+    tuning_keys = [key for key, array in arrays.items() if np.shape(private.get(key, ())) == array.shape]
+    for key in (*tuning_keys, *(STEPPED_KEY_PREFIX + sensor for sensor in model.encoders)):
         arrays[key] = fraction * earlier[key] + (1 - fraction) * private[key]
     progress = HeadProgress(round(fraction * int(earlier[PROGRESS_KEY][0]))).restore_unexplained_fraction(private)
     return {**private, **arrays, PROGRESS_KEY: progress.encode_array()}

@@ -198,6 +198,7 @@ Start with [the targets](targets.md) and [the run at full size](full-size.md).
 - [audit](audit.md): What the audit found.
 - [load-checker](load-checker.md): The verdicts of an independent checker under load.
 - [test-review](test-review.md): Reviews of changed tests and checkers.
+- [test-review-0.6.0](test-review-0.6.0.md): What became weaker since 0.5.1, and the release as a newcomer installs it.
 - [input-review](input-review.md): A review of sample files and users' code.
 - [code-size](code-size.md): Mechanisms that were deleted to shrink the code.
 - [check-of-0.6.0-first](check-of-0.6.0-first.md): The first independent check of 0.6.0.

@@ -14,7 +14,7 @@ A model that wrote none of the product asked three questions of each change: is 
 | Unchanged, by `git diff` | `lossless.py`, `scenes.py`, `fault_limits.py`, `sync/bound.py`, the modules of the ten earlier checkers, and every earlier scenario file |
 | Compared by syntax tree, with every differing line read | 236 changed test functions and 106 changed helpers and constants |
 | Names read | 339 deleted and 458 added test functions. Of the added ones, the models of sample keys, site changes and activation were read, and most of that of class ids. |
-| Run on the new code | 13 changed tests without their change. The deleted tests of `tasks`, `data`, `model`, `node`, `sync`, `sheaf` and `runtime`, and of eight files of `storage`, except the movement limit's and the expected failures. Most of those cannot import their mechanism. |
+| Run on the new code | 14 changed tests without their change. The deleted tests of `tasks`, `data`, `model`, `node`, `sync`, `sheaf` and `runtime`, and of eight files of `storage`, except the movement limit's and the expected failures. Most of those cannot import their mechanism. |
 | Screened by script | The marks of all 7,637 cases against the earlier 7,462. Functions with fewer cases. Added tests without an assertion. The 233 numbers that a test imports from the product in both versions. |
 | Not reviewed | The bodies of the other added tests, `testbed/cluster` beyond the scorer and its capture, the report's page, and the other benchmarks. The deleted tests of classes were matched to the model's cases by name only. |
 
@@ -23,7 +23,7 @@ The eight tests without an `assert` call a helper that asserts or raises. `trave
 
 ## Promises that are weaker
 
-The changelog's section "Weaker than in 0.5.1" came from this review. Before it, no page named the first five as a loss against that release.
+The changelog's section "Weaker than in 0.5.1" came from this review.
 
 | promise | change | justified by | evidence |
 | --- | --- | --- | --- |
@@ -53,7 +53,7 @@ These have no deleted mechanism behind them:
 
 | test | change | verdict |
 | --- | --- | --- |
-| `test_no_node_falls_below_its_best_in_fault_free_fleets[34]` | Its expected failure covers a second node, which loses 2.3 points. | That is a regression of an open bug, and no fix was tried. The case had left CI, so it went unseen until the release check. |
+| `test_no_node_falls_below_its_best_in_fault_free_fleets[34]` | Its expected failure covers a second node, which loses 2.3 points. | 139a2c3a passes the test here without any loss, so this is a regression. It is an instance of an open bug, and no fix was tried. The case had left CI, so it went unseen until the release check. |
 | `test_shared_running_statistics_reach_those_of_the_activations`, which is new | One case's limit fell from 60 to 40. | It scores 53 to 59, and the guarded defect 4. The served model's limit of 85 is unchanged. |
 | `test_worse_encoder_never_serves...` | The held-out scores are compared as the mean of three nodes. | Stricter overall: each node must now stay within 2 points on 2,000 new rows. |
 | `test_member_is_retained_after_a_lost_fork...` | The node has 70 labels, and the deletion of superseded models is off. | The first follows from the minimum of 64 positions. The assertions are unchanged. |
@@ -67,6 +67,7 @@ These follow from an intended change, and fail without their edit:
 | --- | --- | --- |
 | `test_partial_sweeps_after_an_archive_are_a_drop...` | The experts are off. | They end the drop. |
 | `test_disk_that_is_restored_with_its_clock...` | Round 46, from 45 | 45 is an activation round, whose commit waits for the other holders. |
+| `test_wiped_node_does_not_wait_for_a_holder_behind_a_one_way_link` | The relay restarts first. | The node otherwise replays the log from the relay's cache, and answers after 8.2 rounds, against the test's 7.2. |
 | `test_fork_ends_after_three_crossings...` | It compares the trained entry, not the served one. | The serving delay |
 | `test_round_meets_its_deadline_with_an_encoder_whose_cost_is_not_counted` | It lets the fit be deferred. | A late fit now continues in later rounds. |
 | `test_switch_from_local_to_shared_is_mixed...` | It ignores a snapshot of `local` with the same round. | The test had identified a model by its round alone. |
@@ -87,7 +88,7 @@ Other deleted tests still pass, and were not restored. About 70 cases assert tha
 
 ## Does CI keep a case of each promise?
 
-Yes. Each of the 11 checkers has a planted bug in CI, with full training. But 184 cases left CI, among them 15 whole functions, and 322 run with reduced training.
+Yes. Each of the 11 checkers has a planted bug in CI, with full training. But 184 cases run only in the release check, among them 15 whole functions, and 322 run with reduced training.
 
 - Five bugs were planted against tests with reduced training: serving before the catch-up, a catch-up that is always complete, a disk that is always current, no reserved privacy charge, and a forgotten exposure. Each failed a test, and the same tests passed without it.
 - Nothing ran the 184 cases during the redesign. Their first run found two failures: fleet 34 above, and `test_leaves_of_a_hub_catch_up_within_the_bound[8-14-450]`.

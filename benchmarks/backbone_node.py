@@ -4,7 +4,7 @@
 
 The node has the first two of this process's cores, and its peer the last. The client asks for one frame every two
 seconds. It then times a plain PyTorch pass of that frame on the node's cores, so that both meet the same load.
-Then a published change makes the node reload, and the requests continue for `RELOAD_ROUND_COUNT` rounds.
+With `--reload`, a published change then makes the node reload, and the requests continue for six rounds.
 """
 
 import argparse
@@ -15,7 +15,7 @@ import tempfile
 import threading
 import time
 import tomllib
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 import numpy as np
@@ -33,10 +33,22 @@ from benchmarks.pretrained_encoder import (
     run_command,
     score_predictions,
 )
+from sheafmesh.config.schema import ComputeSettings
 from sheafmesh.runtime.client import connect_node
 
 REQUEST_INTERVAL_SECONDS, MEMORY_INTERVAL_SECONDS, PSS_INTERVAL_SECONDS = 2.0, 0.02, 2.0
-RELOAD_ROUND_COUNT = 6
+IMAGE_SIZE, RELOAD_ROUND_COUNT = 224, 6
+
+
+@contextmanager
+def run_node(path, cores):
+    """Yield the node's supervisor. This process moves to `cores` too."""
+    os.sched_setaffinity(0, cores)
+    with psutil.Popen([sys.executable, "-m", "sheafmesh", "node", path]) as process:
+        try:
+            yield process
+        finally:
+            process.terminate()
 
 
 def read_kibibytes(process, filename, names):
@@ -81,18 +93,13 @@ def reload_node(path, client, frame):
 
 
 def measure_node(paths, options):
-    images, powers = load_samples(options.data_directory, SPLITS["test"], TEST_FRAME_COUNT, options.image_size)
+    images, powers = load_samples(options.data_directory, SPLITS["test"], TEST_FRAME_COUNT, IMAGE_SIZE)
     encoder, client = build_encoder(images.shape[1:], EMBEDDING_SIZE).eval(), connect_node(paths[0])
-    cores, peaks, durations, rounds = sorted(os.sched_getaffinity(0)), np.zeros(2), [], {}
-    with ExitStack() as stack:
-        processes = []
-        for path, node_cores in reversed(list(zip(paths, (cores[:2], cores[-1:]), strict=True))):
-            os.sched_setaffinity(0, node_cores)
-            processes.append(stack.enter_context(psutil.Popen([sys.executable, "-m", "sheafmesh", "node", path])))
-            stack.callback(processes[-1].terminate)
+    peaks, durations, rounds = np.zeros(2), [], {}
+    with run_node(paths[1], options.other_cores), run_node(paths[0], options.node_cores) as node, ExitStack() as stack:
         wait_for_statuses([client], lambda _: True)
         stack.callback((is_stopped := threading.Event()).set)
-        threading.Thread(target=sample_memory, args=(processes[-1], peaks, is_stopped), daemon=True).start()
+        threading.Thread(target=sample_memory, args=(node, peaks, is_stopped), daemon=True).start()
         wait_for_statuses([client], lambda statuses: statuses[0]["is_ready"])
         scores = [score_predictions(client.predict("beam", {"camera": images})[1], powers)]
         end_time = time.monotonic() + options.round_count * ROUND_SECONDS
@@ -105,19 +112,37 @@ def measure_node(paths, options):
                 time.sleep(REQUEST_INTERVAL_SECONDS / 4)
         scores.append(score_predictions(client.predict("beam", {"camera": images})[1], powers))
         training_peaks, peaks[:] = peaks.copy(), 0
-        reload_node(paths[0], client, frame)
+        if options.reload:
+            reload_node(paths[0], client, frame)
     peak_names = "unreclaimable", "with_libraries"
     return {
         "peak_mib": dict(zip(peak_names, training_peaks.round().tolist(), strict=True)),
-        "reload_peak_mib": dict(zip(peak_names, peaks.round().tolist(), strict=True)),
+        "reload_peak_mib": dict(zip(peak_names, peaks.round().tolist(), strict=True)) if options.reload else None,
         "p50_ms": dict(zip(("node", "plain"), np.median(durations, axis=0).round(1).tolist(), strict=True)),
         "largest_round_step": int(np.diff(sorted(rounds)).max()),
         "longest_commit_gap_rounds": round(np.diff([*rounds.values(), end_time]).max() / ROUND_SECONDS, 1),
         "scores": scores,
         "served_sources": status["served_sources"],
-        "entry_indices": [status["encoders"]["camera"][name] for name in ("entry_index", "trained_index")],
+        "entry_indices": [status["encoders"]["camera"].get(name) for name in ("entry_index", "trained_index")],
         "counters": status["counters"],
     }
+
+
+@contextmanager
+def create_pair(options, image_size, round_seconds=ROUND_SECONDS):
+    """Yield the `node.toml` of two new holders. An earlier release has no memory limit."""
+    os.environ["PYTHONPATH"] = os.pathsep.join(sys.path)
+    has_limit = options.memory_limit_mib and "memory_limit_bytes" in ComputeSettings.__struct_fields__
+    settings = {"memory_limit_bytes": options.memory_limit_mib * 2**20} if has_limit else {}
+    fleet_options = argparse.Namespace(**vars(options), nodes=["cpu", "cpu"], image_size=image_size)
+    with tempfile.TemporaryDirectory() as name:
+        yield create_fleet(Path(name), fleet_options, settings, round_seconds)
+
+
+def measure_backbone(options):
+    torch.set_num_threads(1)
+    with create_pair(options, IMAGE_SIZE) as paths, torch.no_grad():
+        return measure_node(paths, options)
 
 
 def main():
@@ -126,13 +151,10 @@ def main():
     parser.add_argument("--memory-limit-mib", type=int)
     parser.add_argument("--round-count", type=int, default=60)
     parser.add_argument("--weights", type=Path, help="the backbone's safetensors file, in place of the download")
-    parser.set_defaults(nodes=["cpu", "cpu"], image_size=224)
-    options = parser.parse_args()
-    os.environ["PYTHONPATH"] = os.pathsep.join(sys.path)
-    torch.set_num_threads(1)
-    settings = {"memory_limit_bytes": options.memory_limit_mib * 2**20} if options.memory_limit_mib else {}
-    with tempfile.TemporaryDirectory() as name, torch.no_grad():
-        print(json.dumps(measure_node(create_fleet(Path(name), options, settings), options)))
+    parser.add_argument("--reload", action="store_true", help="also measure the memory in a reload")
+    cores = sorted(os.sched_getaffinity(0))
+    parser.set_defaults(node_cores=cores[:2], other_cores=cores[-1:])
+    print(json.dumps(measure_backbone(parser.parse_args())))
 
 
 if __name__ == "__main__":

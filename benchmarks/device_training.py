@@ -41,10 +41,11 @@ FRAMES_PER_NODE, TEST_FRAME_COUNT, BUDGET_BYTES = 300, 96, 128_000
 WAIT_ROUNDS = 30
 
 
-def create_fleet(directory, options, compute_settings=()):
+def create_fleet(directory, options, compute_settings=(), round_seconds=ROUND_SECONDS):
     """Return each node's `node.toml`."""
     size = options.image_size
-    run_command("init", directory, f"--sensor=camera={size}x{size}x3", "--budget-bytes", BUDGET_BYTES)
+    fleet_options = "--budget-bytes", BUDGET_BYTES, "--round-seconds", round_seconds
+    run_command("init", directory, f"--sensor=camera={size}x{size}x3", *fleet_options)
     add_backbone(directory, options.weights, [""])
     rows = ["id,address,sensors,tasks,neighbours,beam_count,uplink_kbps"]
     for index in range(len(options.nodes)):
@@ -59,19 +60,20 @@ def create_fleet(directory, options, compute_settings=()):
         device, _, thread_count = node.partition("/")
         settings = {"compute": {"device": device, "thread_count": int(thread_count or 1), **dict(compute_settings)}}
         path.write_text(tomli_w.dumps(tomllib.loads(path.read_text()) | {"settings": settings}))
-        np.savez(directory / "samples.npz", camera=images[index :: len(paths)], beam=powers[index :: len(paths)])
-        run_command("ingest", path, directory / "samples.npz")
+        samples_path = directory / f"samples{index}.npz"
+        np.savez(samples_path, camera=images[index :: len(paths)], beam=powers[index :: len(paths)])
+        run_command("ingest", path, samples_path)
     return paths
 
 
-def wait_for_statuses(clients, is_expected):
-    deadline, statuses = time.monotonic() + WAIT_ROUNDS * ROUND_SECONDS, None
+def wait_for_statuses(clients, is_expected, timeout_seconds=WAIT_ROUNDS * ROUND_SECONDS):
+    deadline, statuses = time.monotonic() + timeout_seconds, None
     while time.monotonic() < deadline:
         with suppress(NodeRequestError):
             if is_expected(statuses := [client.get_status() for client in clients]):
                 return statuses
         time.sleep(0.2)
-    sys.exit(f"timeout after {WAIT_ROUNDS} rounds: {statuses}")
+    sys.exit(f"timeout after {timeout_seconds} s: {statuses}")
 
 
 def has_common_entry(statuses):

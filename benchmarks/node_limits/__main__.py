@@ -4,7 +4,8 @@
     python -m benchmarks.node_limits --node-cores 0 1 --other-cores 2 --baseline-python OLD/.venv/bin/python
 
 Each case starts a new fleet on the disk of TMPDIR. With a baseline, the two installations take turns, and a cell has
-the range over the repeats. The exit status is 1 if an acknowledged label is missing.
+the range over the repeats. The exit status is 1 if an acknowledged label is missing. The cases `backbone` and `wipe`
+need `--data-directory`.
 """
 
 import argparse
@@ -14,6 +15,7 @@ import subprocess
 import sys
 from contextlib import nullcontext
 from functools import partial
+from pathlib import Path
 
 import numpy as np
 import uvloop
@@ -157,8 +159,14 @@ CASES = {
     "restart": measure_restart,
 }
 
+BACKBONE_CASES = "backbone", "wipe"
+
 
 def run_case(name, options):
+    if name in BACKBONE_CASES:
+        from benchmarks.node_limits import backbone  # PyTorch would slow the other cases' client.
+
+        return backbone.measure_wipe(options) if name == "wipe" else backbone.measure_fine_tuning(options)
     workload = Workload(options.seed, has_frames=name == "frames")
     # An earlier release has no such setting.
     has_limit = options.memory_limit_mib and "memory_limit_bytes" in ComputeSettings.__struct_fields__
@@ -195,7 +203,10 @@ def main():
     parser.add_argument("--node-cores", type=int, nargs="+", required=True)
     parser.add_argument("--other-cores", type=int, nargs="+", required=True, help="of the client and the neighbour")
     parser.add_argument("--baseline-python", help="the interpreter of another installation")
-    parser.add_argument("--cases", nargs="+", choices=list(CASES), default=list(CASES))
+    parser.add_argument("--cases", nargs="+", choices=[*CASES, *BACKBONE_CASES], help="by default all possible")
+    parser.add_argument("--data-directory", type=Path, help="of DeepSense scenario 5's camera frames")
+    parser.add_argument("--weights", type=Path, help="the backbone's safetensors file, in place of the download")
+    parser.add_argument("--round-count", type=int, default=30, help="of the backbone case")
     parser.add_argument("--feedback-rate", type=int, default=1000)
     parser.add_argument(
         "--connection-count", type=int, default=32, help="for feedback, with one request each at a time"
@@ -209,8 +220,12 @@ def main():
     parser.add_argument("--memory-limit-mib", type=int, default=1024, help="the node's setting; 0 is its default")
     parser.add_argument("--repeat-count", type=int, default=1)
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--run-case", choices=list(CASES), help="run it in this process, and print JSON")
+    parser.add_argument("--run-case", choices=[*CASES, *BACKBONE_CASES], help="run it in this process, and print JSON")
+    parser.set_defaults(reload=False)
     options = parser.parse_args()
+    options.cases = options.cases or [*CASES, *(BACKBONE_CASES if options.data_directory else ())]
+    if not options.data_directory and {options.run_case, *options.cases} & {*BACKBONE_CASES}:
+        parser.error(f"the cases {' and '.join(BACKBONE_CASES)} need --data-directory")
     if options.run_case:
         print(json.dumps(run_case(options.run_case, options)))
     else:

@@ -15,6 +15,7 @@ import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from pathlib import Path
 
 import numpy as np
 import psutil
@@ -31,11 +32,12 @@ from sheafmesh.storage.types import SampleSelection
 FAULTS = ("power cut", "trainer", "power cut", "server", "supervisor")
 CONNECTION_COUNT = 32
 MEMORY_INTERVAL_SECONDS = 0.2
+RESET_PEAK_COMMAND = "5"  # For clear_refs, by proc(5).
 LABEL_TOLERANCE = 0.005  # The client rounds its powers to 0.01 dB.
 
 
 class MemoryMonitor(threading.Thread):
-    """`samples_bytes` has every measurement."""
+    """`samples_bytes` has every measurement. Each includes the peaks since the one before."""
 
     def __init__(self, node, limit_bytes):
         super().__init__(daemon=True)
@@ -44,11 +46,24 @@ class MemoryMonitor(threading.Thread):
 
     def run(self):
         while True:
-            self.samples_bytes.append(size_bytes := read_memory_bytes(self._node))
+            size_bytes = read_memory_bytes(self._node) + take_peak_excess_bytes(self._node)
+            self.samples_bytes.append(size_bytes)
             if size_bytes > self._limit_bytes:
                 self.kill_count += 1
                 kill_child(self._node, "trainer")
             time.sleep(MEMORY_INTERVAL_SECONDS)
+
+
+def take_peak_excess_bytes(node):
+    """Return by how much the kernel's peak RSS of the processes exceeds their present RSS, and reset those peaks."""
+    excess_kib = 0
+    with suppress(OSError, KeyError, psutil.Error):
+        for process in list_processes(node):
+            lines = Path(f"/proc/{process.pid}/status").read_text().splitlines()
+            Path(f"/proc/{process.pid}/clear_refs").write_text(RESET_PEAK_COMMAND)
+            sizes = {line.split()[0]: int(line.split()[1]) for line in lines if line.startswith("Vm")}
+            excess_kib += sizes["VmHWM:"] - sizes["VmRSS:"]
+    return 1024 * excess_kib
 
 
 def kill_child(node, role):

@@ -1,5 +1,7 @@
 """A frozen model's stepped weights start anew after a withdrawal, and then settle as those of a training one do."""
 
+import gc
+import weakref
 from dataclasses import replace
 from unittest import mock
 
@@ -114,6 +116,20 @@ def run_stream(batches, is_late=False):
         frozen.fit_heads(shared._replace(is_late=lambda: is_late), result.site)
         previous_heads, heads = heads, frozen.result.model.private["beam"]
         yield heads is not previous_heads, frozen.result, trainer.buffer.get_rows()
+
+
+def test_model_between_refits_keeps_no_replaced_readings_or_sketches(monkeypatch):
+    monkeypatch.setattr(buffer, "MAX_BUFFERED_ROWS", 950)
+    stream = run_stream(render_samples(CONFIG, 2, seed=seed) for seed in range(1, 4))
+    rows = next(stream)[2]
+    arrays = [*rows.samples.inputs.values(), *rows.sketches]
+    references = [weakref.ref(array if array.base is None else array.base) for array in arrays]
+    del rows, arrays
+
+    assert not next(stream)[0]
+    gc.collect()
+
+    assert [reference() for reference in references] == [None] * len(references)
 
 
 @pytest.mark.parametrize(("row_count", "expected_rounds"), [(2, [0, 2, 6]), (120, list(range(7)))])

@@ -73,7 +73,7 @@ class TrainingRows(NamedTuple):
     def remove_readings(self) -> "TrainingRows":
         """Return the rows for a holder that outlives them, and would keep an earlier copy of the buffer in memory."""
         buffered = self.buffered._replace(samples=SampleBatch({}, self.buffered.samples.labels))
-        return self._replace(samples=SampleBatch({}, self.samples.labels), buffered=buffered)
+        return self._replace(samples=SampleBatch({}, self.samples.labels), sketches=[], buffered=buffered)
 
     def get_unit_factors(self) -> dict[LocatedChange, float]:
         """Return the factor of each declared change of unit. While they are equal, so is a row's converted reading."""

@@ -235,6 +235,10 @@ class HeadTrainer:
             self.novelty.record_errors(row_errors),
         )
 
+    def release_readings(self) -> None:
+        """Let go of the last round's readings and sketches. The next `start_round` supplies others."""
+        self._rows, self._samples = self._rows.remove_readings(), SampleBatch({}, {})
+
     def needs_fit(self) -> bool:
         """Return whether the node is young, or an estimate of the site's changes is due."""
         return self._round_count <= START_ROUND_COUNT or self._site.is_estimate_due

@@ -151,6 +151,7 @@ class Trainer:
             self._sensors = {sensor: rows.remove_readings() for sensor, rows in self._sensors.items()}
             self._loaded_samples = self.training_set = None
             self._optimizer.release_samples()
+            self._head_trainer.release_readings()
 
     @property
     def has_pending_fit(self) -> bool:

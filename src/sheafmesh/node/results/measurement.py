@@ -58,14 +58,15 @@ class ResultMeter:
     ) -> RoundMeasurements:
         """Call it after the round of `trainer`. `served_model` is from the previous one, and has predicted `live`."""
         previous, rows = self._rows, trainer.buffer.get_rows()
-        self._rows, new_row_count = rows, 0
+        self._rows, new_row_count = rows.remove_readings(), 0
+        has_new_rows = previous is None or rows.keys is not previous.keys
         if previous and rows.withdrawn_row_count != previous.withdrawn_row_count:
             self._window, self._comparison, self._unpaired_model = ComparisonWindow(self._config), Comparison(), None
         if self._unpaired_model and served_model and not self._is_fit_pending:
             self._window.set_models(served_model, self._unpaired_model)
-        if rows is not previous:
+        if has_new_rows:
             self._sensor_faults = find_sensor_faults(self._config, trainer.buffer, self._sensor_faults)
-        if previous and rows is not previous:
+        if previous and has_new_rows:
             new_rows = {name: find_new_rows(name, previous, rows) for name in self._tasks}
             new_row_count = max(map(len, new_rows.values()))
             self._window.add_rows(round_number, rows, new_rows, self._choose_row_count(trainer))

@@ -42,6 +42,15 @@ def test_hub_keeps_its_limit_however_long_a_step_takes():
     assert first_bytes == later_bytes < BUDGET_BYTES / 9
 
 
+def test_hub_frees_more_than_the_backlog_that_one_leaf_lacks(monkeypatch):
+    uploader, backlog_bytes = create_uploader(9, child_count=8), 2000
+    usual_bytes = uploader.compute_max_factor_bytes(8000, 5)
+    monkeypatch.setattr(Upload, "count_backlog_bytes", lambda upload: backlog_bytes)
+    uploader.uploads[0]["peer-0"].request_time = 5
+    freed_bytes = 8 * (usual_bytes - uploader.compute_max_factor_bytes(8000, 5))
+    assert backlog_bytes < freed_bytes < 0.1 * BUDGET_BYTES
+
+
 def test_blocks_that_wait_for_the_budget_never_limit_the_entries():
     uploader = create_uploader(20)
     uploader._channel.port.get_send_time.return_value = inf

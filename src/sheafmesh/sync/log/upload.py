@@ -214,6 +214,9 @@ class Uploader:
         is_backlog_large = backlogs.total() > ENTRIES.min_relay_backlog_fraction * round_bytes
         if is_backlog_large and self._are_many_holders(len(backlogs)):
             round_bytes *= ENTRIES.backlog_relay_fraction
+        elif backlogs and self._is_hub():
+            # The backlog's reserve would displace a head in each round, which then becomes the next backlog.
+            round_bytes *= 1 - FLOOD.reserve_fraction
         message_count = sum(1 + self._count_children(modality) for modality in self.uploads)
         message_count = max(message_count, SUMS.messages_per_modality * len(self.uploads))
         return max(1, int(ENTRIES.relay_budget_fraction * round_bytes / message_count) - ENTRIES.child_overhead_bytes)

@@ -1,6 +1,6 @@
 # A node with few labels falls below its best score
 
-- State: open: in 2 of 40 fresh fleets, a node with few labels falls 2.3 or 5.0 points below its best score without a fault, and nodes with about 500 labels lost up to 4.6 in audits.
+- State: open: in 2 of 40 fresh fleets, a node with few labels falls 2.3 or 5.0 points below its best score without a fault, and nodes with about 500 labels lost up to 4.6 in audits and 6.7 in one simulation.
 - Rank: 2
 - Promises: P63, P65
 - Scripts: none
@@ -138,3 +138,11 @@ At 0c5019ad, 3 of 200 fresh fault-free fleets fail. These are their runs at a8a6
 
 At bfc9cc1b, another node of fleet 34 loses 2.3 points. It has 61 blockage labels, scores 65.5 in round 5, before its first snapshot, and settles at 62. Stacking gives that snapshot, which scores 64.5, no weight from round 21 on.
 No fix was tried. The test of that fleet expects this loss too.
+
+## Fault seed 700534
+
+This seed of `make release-check` fails with 0.6.0, and its test is unchanged. A node with 480 beam labels scores 84.8 in its third round, and 77.5 from its fifteenth: 6.7 points below its mean at the start.
+With 0.5.1 it falls from 84.6 to 80.5, which is within its limit.
+
+The loss is gradual, and two thirds of it precede the first snapshot in round 6. No fault touches the node then. Its linear head alone falls from 83.5 to 79.7, so the shared encoders get worse for it,
+while its 45 held-out rows stay at 87 to 90. An earlier snapshot would limit this loss, but [did not help other fleets](#the-present-size-and-three-more-attempts).

@@ -16,7 +16,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 1 | [One holder's deletion erases what holders with spent privacy budgets had taught](bugs/deletion-erases-spent-holders.md) | fixed for those holders; open for the cases under Cost |
 | 1 | [With a copy of `node.toml`, `ingest` and `samples delete` succeed and never reach the node](bugs/copied-config-hides-node.md) | fixed, except for the copies under Limit, for which no fix is possible; the rest is open |
 | 1 | [A city's served encoders stop learning after their first 16 entries](bugs/city-stops-learning.md) | fixed |
-| 2 | [After a wipe, a correction can miss its row in a backup, or apply to a new recording](bugs/corrections-miss-other-keys.md) | open |
+| 2 | [After a wipe, a correction can miss its row in a backup, or apply to a new recording](bugs/corrections-miss-other-keys.md) | open; fixed for the first case |
 | 2 | [After a wipe, samples that return only in part can count as later than a declared change](bugs/partial-return-misplaces-declaration.md) | fixed; with unordered ids, up to 3% of the samples still count as later |
 | 2 | [A new road beside an obstacle ends that obstacle's expert](bugs/road-ends-local-expert.md) | fixed; no release had it |
 | 2 | [A wiped node in a trained fleet scores lower for its first rounds](bugs/wipe-lowers-first-scores.md) | fixed |

@@ -24,7 +24,7 @@ def config(tmp_path):
     ("backup_kind", "later_kind"),
     [
         ("moved file", "export"),
-        pytest.param("export", "moved file", marks=OPEN_BUG),
+        ("export", "moved file"),
         pytest.param("digests", "moved file", marks=OPEN_BUG),
     ],
 )

@@ -80,6 +80,7 @@ MAX_WAL_CHECKPOINT_PAGES = 2**14
 # A write that fails for lack of space is retried at most this often, each time with more of the reserve in the log.
 RESERVED_RETRY_COUNT = 16
 CORRECTION_STEP_ROW_COUNT = 4096
+INDEX_FREE_SPACE_RATIO = 4  # Of the free space to the database: room for the reading index, its log and the records.
 _PAGE_COUNT_OFFSET = 28  # In the database's header (sqlite.org/fileformat2.html).
 MIN_STEP_FRACTION = 1 / 64  # Of a deletion's step. It fits the smallest reserve.
 
@@ -287,6 +288,8 @@ class DiskStore(ValueLogStore):
 
         records, small_row_count = file.iterate_records(), math.ceil(MIN_STEP_FRACTION * CORRECTION_STEP_ROW_COUNT)
         while step := list(islice(records, CORRECTION_STEP_ROW_COUNT)):
+            if any(record.has_unique_readings for record in step):
+                self._index_samples()
             if not is_disk_full:
                 try:
                     is_changed |= apply_records(step)
@@ -306,6 +309,13 @@ class DiskStore(ValueLogStore):
                 " ".join(copy_ids),
             )
         return is_changed
+
+    def _index_samples(self) -> None:
+        """Let a record find its copy among the samples with ids. A nearly full disk keeps its space for the records."""
+        with suppress(OSError, StorageFullError):
+            has_space = shutil.disk_usage(self._path).free >= INDEX_FREE_SPACE_RATIO * self._path.stat().st_size
+            while has_space and self.extend_reading_index():
+                pass
 
     def _create_writer(self, manifest: schema.Manifest) -> CorrectionWriter:
         return CorrectionWriter(self._connection, manifest, self._label_codec)

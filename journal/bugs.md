@@ -22,7 +22,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [A wiped node in a trained fleet scores lower for its first rounds](bugs/wipe-lowers-first-scores.md) | fixed |
 | 2 | [Thousands of later labels displace those that show an obstacle](bugs/history-drops-obstacle.md) | open |
 | 2 | [A drifting position overrides a better sensor](bugs/drifting-position.md) | fixed for most drives in recorded order; open for two whose errors agree along the road, for some shuffled drives, and for masks with about 100 labels |
-| 2 | [A heal across several failing links in series can miss its bound](bugs/heal-across-failing-links.md) | open: across links in series that are each down a fifth of the time, 4% of the forks outlast the bound, from 20% and then 7%. |
+| 2 | [A heal across several failing links in series can miss its bound](bugs/heal-across-failing-links.md) | open: across links in series that are each down a fifth of the time, about 6% of the forks outlast the bound, from 20%. |
 | 2 | [A machine that is reinstalled while its neighbour is down spends a second privacy budget](bugs/cut-off-reinstall-renews-budget.md) | fixed; open if no reachable neighbour has the total |
 | 2 | [A node can score less in the mesh than alone](bugs/worse-than-alone.md) | open: A node with few labels can score less than it would alone: by up to 3 points in 30 simulated cases with the default encoder, and 22 with four hidden units. In 0.4.0, the ray-traced city's worst tenth lost 5 points, and one node with 12 labels 23 F1 points. |
 | 2 | [Another holder's deletion takes a present holder's snapshots, and 14 to 24 points](bugs/deletion-lowers-present-holder.md) | fixed up to the score of the holder's `local`; the rest is open |
@@ -64,7 +64,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 3 | [A node without earlier files skips the comparison of an encoder from before the upgrade](bugs/return-to-first-encoder-is-forced.md) | open |
 | 3 | [A restored node exits on a full disk if samples were deleted after its backup](bugs/restored-node-exits-on-full-disk.md) | fixed, except for the case under Limit; the rest is open |
 | 3 | [Holders behind a busy relay miss activations after a short outage](bugs/busy-relay-misses-activations.md) | fixed |
-| 3 | [Ten of 750 fault seeds fail without training](bugs/fault-seeds-without-training.md) | open |
+| 3 | [Ten of 750 fault seeds fail without training](bugs/fault-seeds-without-training.md) | open for the cases under What remains; the three most frequent causes are fixed |
 | 3 | [Entries no longer shrink behind failing links](bugs/entries-too-large-for-failing-links.md) | fixed |
 | 3 | [A small node stays lower after its neighbour has replaced wrong labels](bugs/small-node-stays-below-after-neighbours-mistake.md) | fixed |
 | 3 | [A saved model keeps a deleted position as its normalisation offset](bugs/saved-model-keeps-position.md) | open |

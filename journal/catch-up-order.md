@@ -72,7 +72,7 @@ With 200 nodes, every third head raised the share after 8 rounds from 38 and 54%
 | The fault search | 60 from 410000 | Trained, with operations and `--early-delay`, before the flood's last changes | All pass |
 | The same | 750 between 420000 and 421399 | Random updates, no operations; about half with `--early-delay` | **[10 fail](bugs/fault-seeds-without-training.md)** |
 
-On seed 9203, the far side of a young log waited for the winner's entries, and one holder had left the losing branch an entry before the others. The backlog had stalled at a link that worked one way, which the detour now avoids. That seed was not run again.
+On seed 9203, the far side of a young log waited for the winner's entries, and one holder had left the losing branch an entry before the others. The backlog had stalled at a link that worked one way, which the detour now avoids. At bfc9cc1b that seed still fails, in round 21 alone: the gateway follows the winning head a round before its neighbours, so it lacks their last entry, and the winner's entries do not arrive. Seeds 9101 and 9102 pass there.
 The far side of `valley` lags by 5 to 12 entries for good, and sometimes by more than the delay. In four seeds of the engine, 41 of 164 late rounds had differing copies, from 49. A probe at the bound can fall in one.
 
 Nightfall, seed 601, scores 78, 94 and 98 points after 30, 40 and 50 rounds, and 27, 79 and 86 on the node without labels. That is at least release 0.5.0's ten rounds earlier.

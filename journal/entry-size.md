@@ -81,6 +81,10 @@ The cells have the greatest lag of a leaf from round 16 on, for four or five see
 
 The star of 9 now takes 35 steps in 40 rounds, in place of 38.
 
+A hub of 8 leaves still left no room for a small backlog. A waiting backlog reserves 14% of the budget, which displaced the last chunk of one leaf's head in each round, and that chunk became the next backlog.
+With training, one leaf or two were behind in the 7 rounds after a heal, which failed `test_hub_heal.py`. A hub's limit is now a tenth lower while any neighbour waits, and they are behind in 2 rounds.
+In 21 runs of the engine with 5 to 10 leaves, the heals take as long to within a round, and the factors are 0.3% smaller on average.
+
 ## Next
 
 - A sequencer forgets a relay's limit when one survey lacks it. In a log's first 8 steps the size then doubles within two entries.

@@ -1,6 +1,6 @@
 # A heal across several failing links in series can miss its bound
 
-- State: open: across links in series that are each down a fifth of the time, 4% of the forks outlast the bound, from 20% and then 7%.
+- State: open: across links in series that are each down a fifth of the time, about 6% of the forks outlast the bound, from 20%.
 - Rank: 2
 - Promises: P18
 - Scripts: none
@@ -94,3 +94,6 @@ With 3 more rounds between the crossings, the bound grew by 1 to 10 rounds, and 
 A relay with one live link kept its head for 24 more rounds. With 3 relays, the same three runs were late, and the mean was 18.0 rounds. It was not kept.
 
 A relay that had changed the branch subscribed to the next 8 entries. On seeds 100 to 129, 5 of 90 runs were late, against 4 without that. It was not kept.
+
+We sent four more hellos a round on each link that was down, in the engine's model. On seeds 1000 to 1059 at 476e3046, 8 of 180 heals were late in place of 11, which these samples cannot tell apart.
+The means fell from 10.4, 17.1 and 18.3 rounds to 9.4, 16.9 and 17.0. Seeds 1049 and 1043 still took 34 rounds against 18, and one seed became late. It would cost every node with a dead peer five times those hellos, so it was not kept.

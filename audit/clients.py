@@ -19,7 +19,7 @@ import numpy as np
 import tritonclient.http as triton
 from tritonclient.utils import InferenceServerException
 
-from audit.history import Record, Recorder
+from audit.history import ENTRY_HASH_FIELDS, Record, Recorder
 from audit.samples import (
     OUTPUT_NAMES,
     QUERY_ROW_COUNT,
@@ -48,7 +48,7 @@ class Target:
     source: SampleSource
     pid: int | None = None
     last_status: Record = field(default_factory=dict)
-    first_entry_times: dict[tuple[str, str], float] = field(default_factory=dict)  # By sensor and `entry_hash`.
+    first_entry_times: dict[tuple[str, str, str], float] = field(default_factory=dict)  # By sensor, field and hash.
     acknowledged_batches: list[int] = field(default_factory=list)
     server_kill_count: int = 0
     trainer_kill_count: int = 0
@@ -56,7 +56,8 @@ class Target:
     def update_status(self, operation: Record) -> None:
         """Keep a status that succeeded, and the time at which the node first reported each entry."""
         for sensor, encoder in operation["reply"]["encoders"].items():
-            self.first_entry_times.setdefault((sensor, encoder["entry_hash"]), operation["time"])
+            for name in ENTRY_HASH_FIELDS:
+                self.first_entry_times.setdefault((sensor, name, encoder[name]), operation["time"])
         self.last_status = operation
 
     @property

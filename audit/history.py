@@ -14,6 +14,8 @@ from typing import Any
 
 Record = dict[str, Any]
 HISTORY_PATTERN = "history-*.jsonl"
+# A status's served and newest entry. The served one is delayed, so after a short outage it can precede the fault.
+ENTRY_HASH_FIELDS = ("entry_hash", "trained_hash")
 
 
 class Recorder:

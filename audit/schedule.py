@@ -15,7 +15,7 @@ from audit import full_disk, isolated, operations, probes, reconfiguration
 from audit.clients import Target, Workload, record_resumed_rounds, send_request
 from audit.exports import export_models, record_export
 from audit.fleet import ENVIRONMENT, INVENTORY, Fleet, Installation, enroll_fleet, find_free_ports, wait_until
-from audit.history import Record, Recorder
+from audit.history import ENTRY_HASH_FIELDS, Record, Recorder
 from audit.http_probes import HttpProbe
 from audit.proxy import LOOPBACK_HOST
 from audit.recordings import count_parameters
@@ -40,7 +40,7 @@ def compute_bound_rounds(definition: Record, installation: Installation) -> floa
 
 
 def do_holders_agree(targets: Collection[Target], heal_time: float, min_status_time: float) -> bool:
-    """Return whether each sensor's holders serve one entry, which none of them reported before `heal_time`.
+    """Return whether each sensor's holders serve one entry and train from one, both new since `heal_time`.
 
     `check_reconvergence` counts no earlier entry, so a fault that followed such an agreement would fail the heal.
     """
@@ -48,10 +48,10 @@ def do_holders_agree(targets: Collection[Target], heal_time: float, min_status_t
     for target in targets:
         if (status := target.last_status).get("time", 0) < min_status_time:
             return False
-        for sensor, encoder in status["reply"]["encoders"].items():
-            if not encoder["is_in_sync"] or target.first_entry_times[sensor, encoder["entry_hash"]] < heal_time:
+        for (sensor, encoder), field in itertools.product(status["reply"]["encoders"].items(), ENTRY_HASH_FIELDS):
+            if not encoder["is_in_sync"] or target.first_entry_times[sensor, field, encoder[field]] < heal_time:
                 return False
-            hashes[sensor].add(encoder["entry_hash"])
+            hashes[sensor, field].add(encoder[field])
     return all(len(sensor_hashes) == 1 for sensor_hashes in hashes.values())
 
 

@@ -16,6 +16,7 @@ CATCH_UP_ROUNDS = 13.0  # The smallest reconvergence bound, by docs/design/proto
 START_TIMEOUT_SECONDS = 60.0
 TRAINER_START_SECONDS, DELETION_ROUNDS = 30.0, 2.0  # By docs/reference/serving.md.
 RELOAD_ROUNDS = 10.0  # By docs/operations/publishing.md.
+TRAINER_OUTAGE_ACTIONS = ("kill_trainer", "pause_trainer", "reload")
 
 
 def get_service_intervals(history: History, node_id: str) -> Iterator[Interval]:
@@ -95,7 +96,7 @@ def select_operations(operations: list[Record], interval: Interval) -> list[Reco
 def _list_trainer_outages(history: History, node_id: str) -> list[Interval]:
     """Return the intervals in which only the trainer is paused, restarts or reloads. Each ends as a start does."""
     round_seconds, intervals = history.fleet["round_seconds"], []
-    for event in history.get_events(node_id, "kill_trainer", "pause_trainer", "reload"):
+    for event in history.get_events(node_id, *TRAINER_OUTAGE_ACTIONS):
         if event["action"] == "pause_trainer":
             end_time = event["end_time"]
         else:
@@ -111,11 +112,9 @@ def _overlaps(record: Record, intervals: list[Interval]) -> bool:
 
 
 def _has_model_expired(history: History, record: Record) -> bool:
-    """Without a ready trainer, a model ends DELETION_ROUNDS after a deletion, until the next trainer's first answer."""
+    """Without a ready trainer, a model ends DELETION_ROUNDS after a deletion, until a trainer's next model."""
     node_id, round_seconds = record["node"], history.fleet["round_seconds"]
-    events = [
-        event for event in history.get_events(node_id, "kill_trainer", "reload") if event["time"] < record["time"]
-    ]
+    events = [event for event in history.get_events(node_id, *TRAINER_OUTAGE_ACTIONS) if event["time"] < record["time"]]
     if not events or record["time"] > events[-1]["time"] + CATCH_UP_ROUNDS * round_seconds:
         return False
     answers = select_operations(history.get_replies("predict", node_id), (0, record["time"]))

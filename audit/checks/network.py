@@ -8,7 +8,7 @@ from collections import defaultdict
 import numpy as np
 
 from audit.checks.result import Result
-from audit.history import History, Record
+from audit.history import ENTRY_HASH_FIELDS, History, Record
 from audit.samples import NEEDLE_BYTES
 
 IP_UDP_HEADER_BYTES = 28
@@ -89,29 +89,32 @@ def check_privacy(history: History) -> Result:
     return result
 
 
-def _get_agreement_time(history: History, heal: Record, sensor: str) -> float:
-    """Return when all holders had first reported, in sync, one entry that none had reported before the heal."""
+def _get_agreement_time(history: History, heal: Record, sensor: str, field: str) -> float:
+    """Return when all holders had first reported, in sync, one hash in `field` that none had before the heal."""
     holder_ids = {node_id for node_id, node in history.nodes.items() if sensor in node["sensors"]}
     old_hashes, reporter_ids = set(), defaultdict(set)
     for status in history.get_replies("status"):
         if status["node"] in holder_ids:
             encoder = status["reply"]["encoders"][sensor]
             if status["time"] < heal["time"]:
-                old_hashes.add(encoder["entry_hash"])
-            elif encoder["is_in_sync"] and encoder["entry_hash"] not in old_hashes:
-                reporter_ids[encoder["entry_hash"]].add(status["node"])
-                if reporter_ids[encoder["entry_hash"]] == holder_ids:
+                old_hashes.add(encoder[field])
+            elif encoder["is_in_sync"] and encoder[field] not in old_hashes:
+                reporter_ids[encoder[field]].add(status["node"])
+                if reporter_ids[encoder[field]] == holder_ids:
                     return status["time"]
     return math.inf
 
 
 def check_reconvergence(history: History) -> Result:
-    """By each heal's deadline, all holders of a sensor have served the same new log entry."""
+    """By each heal's deadline, all holders of a sensor have served one new log entry, and trained from one."""
     result, round_seconds = Result(), history.fleet["round_seconds"]
     sensors = sorted({sensor for node in history.nodes.values() for sensor in node["sensors"]})
     for heal in {(heal["name"], heal["time"]): heal for heal in history.get_records("heal")}.values():
         bound_rounds = (heal["deadline"] - heal["time"]) / round_seconds
-        delays = {s: (_get_agreement_time(history, heal, s) - heal["time"]) / round_seconds for s in sensors}
+        delays = {}
+        for sensor in sensors:
+            agreement_time = max(_get_agreement_time(history, heal, sensor, field) for field in ENTRY_HASH_FIELDS)
+            delays[sensor] = (agreement_time - heal["time"]) / round_seconds
         for sensor, delay_rounds in delays.items():
             result.add_observation(
                 delay_rounds <= bound_rounds,

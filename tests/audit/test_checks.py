@@ -21,6 +21,7 @@ REPOSITORY_ROOT = Path(__file__).parents[2]
 READING = np.array([[0.1, 0.2, 0.3, 0.4]], np.float32)
 ROWS = list(range(QUERY_ROW_COUNT))
 EMPTY_LOG_SEQUENCER = {"is_in_sync": True, "entry_index": 1, "sequencer": "b"}
+FORKED_LOG = {"is_in_sync": True, "entry_hash": "x", "trained_hash": "y"}
 VALID_REPLY = {"model_version": "3", "signatures": [1.0]}
 FULL_DISK = {"is_disk_full": True, "ingest": {"status": 507, "reply": {}}}
 LED_BY_A, LED_BY_B = ({"links": [{"is_up": True}], "encoders": {"camera": {"sequencer": name}}} for name in "ab")
@@ -42,7 +43,8 @@ def create_ingest(node_id, time, batch_index, added_count, sample_count, is_fina
 
 def create_round_records(node_id, round_number):
     is_in_sync = (node_id, round_number) not in [("b", 22), ("b", 23)]
-    encoder = {"is_in_sync": is_in_sync, "entry_hash": f"hash-{round_number}", "sequencer": "a"}
+    hashes = {"entry_hash": f"hash-{round_number}", "trained_hash": f"hash-{round_number + 11}"}
+    encoder = {"is_in_sync": is_in_sync, "sequencer": "a", **hashes}
     encoders = {"radar": {**encoder, "entry_index": round_number if is_in_sync else 0}}
     status = {"round": round_number, "counters": {"trained_rounds": round_number}, "encoders": encoders}
     prediction = {
@@ -189,7 +191,7 @@ VIOLATIONS = [
     ("answer_format", "predict", "a", (4, 5), {}, {"shape": [1, 32]}),
     ("answer_format", "predict", "a", (4, 5), {"task": "blockage"}, {"shape": [32, 8], "range": [0, 1.5]}),
     ("answer_consistency", "predict", "a", (4, 4.35), {"rows": ROWS[::-1]}, {}),
-    ("reconvergence", "status", "a", (24, 26), {}, {"encoders": {"radar": {"is_in_sync": True, "entry_hash": "x"}}}),
+    ("reconvergence", "status", "a", (24, 26), {}, {"encoders": {"radar": FORKED_LOG}}),
     ("peer_list", "peers", "a", (12, 12), {}, {"peers": ["b"]}),
     ("sample_correction", "correction", "a", (31, 31), {}, {"added_count": 1}),
     ("revocation", "revocation", "a", (29, 29), {}, {"keys": []}),
@@ -401,6 +403,13 @@ def test_catch_up_during_changes_may_last_for_the_fleets_bound(
     select_records(records, "heal", None, 24, 24)[0]["deadline"] = 24 + bound_rounds
     select_records(records, "predict", "b", 24, 24.35)[0]["status"] = 503
     assert bool(CLIENT_CHECKS["availability"](History(records)).violations) == is_found
+
+
+@pytest.mark.parametrize("field", ["entry_hash", "trained_hash"])
+def test_reconvergence_needs_a_common_served_entry_and_a_common_newest_entry(records, field):
+    for status in select_records(records, "status", "a", 24, 26):
+        status["reply"]["encoders"]["radar"][field] = "x"
+    assert CLIENT_CHECKS["reconvergence"](History(records)).violations
 
 
 @pytest.mark.parametrize(

@@ -135,7 +135,12 @@ def test_each_operation_check_has_a_planted_violation():
 @pytest.mark.parametrize(
     ("deletion_time", "model_round", "is_found"), [(11.2, 11, False), (12, 11, True), (10.9, 11, True)]
 )
-def test_model_without_a_trainer_may_end_two_rounds_after_a_deletion(records, deletion_time, model_round, is_found):
+@pytest.mark.parametrize("action", ["kill_trainer", "pause_trainer"])
+def test_model_without_a_trainer_may_end_two_rounds_after_a_deletion(
+    records, action, deletion_time, model_round, is_found
+):
+    next(record for record in records if record.get("action") == "kill_trainer")["action"] = action
+    records[:] = [record for record in records if record["kind"] != "feedback"]
     predictions = {record["time"]: record for record in records if record["kind"] == "predict"}
     predictions[12.5]["reply"]["round"], predictions[13.5]["status"] = model_round, 503
     records.append(create_record("deletion", deletion_time, sample_ids=["x"]))

@@ -29,10 +29,11 @@ The changelog's section "Weaker than in 0.5.1" came from this review.
 | --- | --- | --- | --- |
 | 4, during an outage | A small fleet's copies stayed within the threshold for 24 rounds. They are now equal for the serving delay of 11 to 13, and unprotected in a log's first 26 rounds. | The deleted movement limit | The deleted test of a holder with jobs of three rounds gives 0.43 against 0.05, since its log is young. The guarantee had claimed equal weights without that exception. |
 | A turned antenna or a new unit is followed | Only after a declaration, or with tens of labels | The deleted inference | `drift.toml` ends at 43 points in place of 66, [by its authors' run](site-changes.md#the-cost-in-a-fleet). The file is unchanged, so it misses its expectations. |
-| A correction outlasts a wipe and a restore | It follows the key, and no longer the content. | The declared keys | Deleted tests show [three silent cases](bugs/corrections-miss-other-keys.md), of which one contradicted the manual. They are now a known issue. |
+| A correction outlasts a wipe and a restore | It follows the key, and no longer the content. | The declared keys | Deleted tests show [three silent cases](bugs/corrections-miss-other-keys.md), of which one contradicted the manual. d7c7ad89 fixed that one, and the others are a known issue. |
 | A node that miscomputes is named | Not if its backward pass is always wrong in the same way. Its updates are still withheld. | The fix of false quarantines | That case left `test_ascent_at_every_step_length_is_faulty`. |
 | Wrong units do not move shared running statistics | Only from a log's 24th entry | The fix of lagging statistics | The test now starts there; the original is 8 to 249 deviations off, against 0.5. With one wrong holder of four from the start, they were 1.4 off at entry 23 and 0.05 at entry 36, and a correct node's score stayed within 3 points of the control's (one seed). |
 | `local` serves while the log has fewer labels | Not at a small node with short readings, above 200 holders | The cohort | The guarantees and the changelog state it. |
+| 4, at an activation | Copies differ for up to a round at an entry without a delay, a pin or a deletion. A node whose clock is unconfirmed after a long downtime activates late. | Scheduled activation | The guarantees state both. |
 | The fleet's status is at most 5 rounds old | 8 rounds | The results in the summary | The changelog states it. |
 
 Promise 1 had gained an exception for damage to the last small write in a power cut. d9ffba82 removed it, and its test is stricter than before.
@@ -45,6 +46,8 @@ Promise 1 had gained an exception for damage to the last small write in a power 
 | `cluster`'s scores and probes | A checkpoint that was replaced before its capture is left out, where a later one was judged. | The report notes their number. |
 | `double_count` | A released sum counts as never sent, and an expired one covers its own release. | That is the new protocol's rule. The release of a forwarded sum still fails, and has a test. |
 | `agreement`, which is new | It takes the exemptions `is_late` and `needs_snapshot` from the node's own status, and judges no entry with a delay under 4 rounds. | It does not check the promise for slow jobs; `test_activation.py` does. `reconvergence` is unchanged. |
+| The audit's `reconvergence` | Its code was unchanged, but with the serving delay an entry from before a short outage could count as new. | This review found that. Since fa4c087e, the check also needs a common newest entry. That changed no verdict in three recorded audits. |
+| The audit's `availability` | A 503 is also excused if a deletion has ended the model of a paused trainer. | 0.5.1 documented and tested that expiry. The check omits the manual's minimum silence of 2 s. |
 | The benchmark of the reported gain | Samples arrive later in a round, and the margin rose from 4 to 5 points after the runs. | The first change is right: it gives both fleets the same rows, and lowers the true gain. The margin exceeds 9 of the 11 true gains, so agreement within it shows little. The known issues say so. |
 
 ## Tests that are weaker
@@ -82,7 +85,7 @@ These follow from an intended change, and fail without their edit:
 | `test_further_npy_file_extends_the_samples_of_its_source` | A reversed file is refused. |
 | `test_both_ends_serve_a_common_entry_within_the_bound_of_a_heal` | It compared only the trained entries, and now the served ones too. |
 | `test_reinstalled_node_answers_during_an_unpublished_rollout...` | CI had kept only its expected failure. It now has the passing case instead. |
-| `tests/storage/test_other_keys.py` | Two deleted cases that pass and that the model lacks, and three that fail |
+| `tests/storage/test_other_keys.py` | Two deleted cases that pass and that the model lacks, and the three that failed |
 
 Other deleted tests still pass, and were not restored. About 70 cases assert that no reading is dropped, which no code now does. Four tests of corrections are steps of `test_sample_keys.py`.
 
@@ -91,5 +94,5 @@ Other deleted tests still pass, and were not restored. About 70 cases assert tha
 Yes. Each of the 11 checkers has a planted bug in CI, with full training. But 184 cases run only in the release check, among them 15 whole functions, and 322 run with reduced training.
 
 - Five bugs were planted against tests with reduced training: serving before the catch-up, a catch-up that is always complete, a disk that is always current, no reserved privacy charge, and a forgotten exposure. Each failed a test, and the same tests passed without it.
-- Nothing ran the 184 cases during the redesign. Their first run found two failures: fleet 34 above, and `test_leaves_of_a_hub_catch_up_within_the_bound[8-14-450]`.
+- Nothing ran the 184 cases during the redesign. Their first run, with full training for the 322, found three failures. One is fleet 34 above. 28a1ee76 fixed a hub's late heal. Fault seed 700534 [still fails](bugs/few-labels-fall-below-best.md#fault-seed-700534) with its test unchanged, so `make release-check` does not pass.
 - CI has no case of an outdated disk's bound in a rollout, of the pretrained example's README, or of a fault schedule with enough labels for sections. Run `make release-check` before each release.

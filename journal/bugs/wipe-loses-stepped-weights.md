@@ -49,6 +49,8 @@ These are the losses of the node of `create_pair` through a wipe, with 600 hidde
 
 A snapshot grows from 4 to 18 bytes for each parameter, on the disk and in the backup. That exceeds 4 MiB above 115,000 parameters, and has 18 MiB at the 524,288 at which stepped weights end.
 `node.reserve` grows with the commit of such a snapshot. A wiped node fits 14 more rounds of heads before it answers.
+With rounds of 1.25 s and three sensors, that made one job take five rounds. So a late job skips the replay if the node has 600 labels or more.
+In six simulated pairs with 650 labels, a wiped node's first score changed by -0.3 to +0.2 points with the replay, and by -0.3 to +1.1 without.
 Snapshots that 0.5.0 took have no history, and neither have the rounds before a restart.
 
 ## Attempts that failed

@@ -108,6 +108,11 @@ On such data, 4 of 120 estimates were false, and three of those were the site's 
 False switches reach 4.5, and true ones have a median of 7. So one anchor with a similar expert must now reach 5.5. None of 500 estimates is false then. Offline, a rotation loses 1.6 points at 16 labels and an obstacle 0.7 at 64.
 The size of the effect does not separate them: the search selects rows on which the earlier expert fails.
 
+**A gap in the earlier labels.** A later audit still had experts on 5% of a stationary site, which cost 4 points. Its earlier rows had beams 4 to 6 and 8 to 11 there, and five rows of beam 7 then arrived in close succession.
+No reference could pick that beam, so a fixed beam led by up to 7.2 standard errors. A shift within 4% of the beams was already no change, and now neither is a fixed beam that such a shift explains as well.
+That removes all 19 false estimates among 36 on that node's rows and encoders. Offline, none of 800 estimates on five real sites changes, with or without an event (seeds 201 to 204).
+Of 3,000 estimates on fresh stationary data, one is false, with and without this rule. It was not traced.
+
 **A wrong guess.** Under partial sweeps, experts answered for half of a stationary site. We blamed a new node's first sweeps, and ended the experts once under a fifth of their rows were outdated.
 That hid the symptom. The heads' selection of rows had taken each beam of a partial sweep for an output, and had cut old labels to one beam. That is fixed, and the rule is removed.
 

@@ -149,6 +149,22 @@ def test_chance_starts_no_expert_at_a_stationary_site(seed):
     assert find_local_changes(task.create_experts(labels), points, sketches, task.compute_targets(labels)) is None
 
 
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize(("later_beam", "has_expert"), [(7, False), (20, True)])
+def test_labels_in_a_gap_of_the_earlier_rows_start_an_expert_only_for_a_distant_beam(seed, later_beam, has_expert):
+    """The earlier rows have no beam 7. Their points are nearly a function of the beam, as under a trained encoder."""
+    rng, task = np.random.default_rng(seed), BeamTask(beam_count=32)
+    beams = np.append(rng.choice(np.delete(np.arange(32), 7), 600), np.full(12, 7))
+    points = np.column_stack([rng.normal(beams, 0.3), rng.normal(0, 0.1, len(beams))]).astype(np.float32)
+    beams[600:] = later_beam
+    order = np.append(np.arange(560), 560 + rng.permutation(52))
+    points, labels = points[order] / np.sqrt(points.var(axis=0).sum()), np.eye(32, dtype=np.float32)[beams[order]]
+
+    changes = find_local_changes(task.create_experts(labels), points, points, task.compute_targets(labels))
+
+    assert (changes is not None) == has_expert
+
+
 def test_undeclared_turn_is_suspected_until_it_is_declared_or_dismissed():
     estimate = run_history(0, [TURN, ("add_labels", 40)]).site.estimate
     suspicion = estimate.find_suspicion([])

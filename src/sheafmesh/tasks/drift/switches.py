@@ -2,7 +2,8 @@
 
 The Viterbi algorithm maximises the experts' gains less a cost for each switch. One further state has a constant gain,
 and takes the rows that no expert explains, such as random labels. Those rows are ignored. So is a last segment that is
-not significant, that leaves many rows unexplained, or whose rows lie beside the anchor and not around it.
+not significant, that leaves many rows unexplained, whose rows lie beside the anchor and not around it, or whose
+constant is within the tolerance of the earlier shift.
 """
 
 from dataclasses import dataclass
@@ -73,6 +74,7 @@ def find_credible_paths(gains: FloatArray, evidence: Evidence, switch_cost: floa
         previous_experts = np.take_along_axis(experts, switch_steps, axis=1)
         is_later = (steps > switch_steps) & ~is_refused
         z_scores = _score_switches(gains, evidence, experts[:, -1:], previous_experts, steps <= switch_steps, is_later)
+        z_scores *= ~_is_within_tolerance(gains, evidence, experts[:, -1:], previous_experts, is_later, shift_count)
         is_doubtful = (switch_steps[:, 0] >= 0) & (z_scores <= PARAMETERS.min_z_score)
         if not is_doubtful.any():
             break
@@ -96,6 +98,20 @@ def _score_switches(
     lead_scores = _compute_z_scores(leads, variances, evidence.weights * earlier, later_weights)
     is_explained = np.vecdot(later_weights, expert_gains - _interpolate_gain(gains, PARAMETERS.min_gain_fraction)) > 0
     return np.where(is_explained & are_rows_near(evidence, earlier, later), lead_scores, 0)
+
+
+def _is_within_tolerance(
+    gains: FloatArray, evidence: Evidence, experts: Indices, previous_experts: Indices, later: Mask, shift_count: int
+) -> Mask:
+    """Return whether a constant of `experts` explains the `later` rows no better than a shift near the previous one.
+
+    Those rows then only fill a gap between the labels of the earlier ones, and contradict none.
+    """
+    max_offset = int(PARAMETERS.min_shift_fraction * shift_count)
+    near_shifts = (previous_experts + np.arange(-max_offset, max_offset + 1)) % shift_count
+    near_gains = gains[evidence.rows[..., None], near_shifts[:, None]].max(axis=2)
+    leads = np.vecdot(evidence.weights * later, gains[evidence.rows, experts] - near_gains)
+    return np.asarray(((experts >= shift_count) & (previous_experts < shift_count))[:, 0] & (leads <= 0))
 
 
 def are_rows_near(evidence: Evidence, earlier: Mask, later: Mask) -> Mask:

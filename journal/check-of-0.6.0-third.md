@@ -95,7 +95,7 @@ No checker, audit check or scenario file changed its rules (read up to 47bc4be7)
 
 ## Not checked
 
-- Any audit on 8 idle cores, `shard` on several hosts, and the audit `rollout`. `shared/history` was not run.
+- Any audit on 8 idle cores, `shard` on several hosts, and the audit `rollout`. The outside history check was not run.
 - An upgrade with an inferred rotation, which 7aefb1e0 had broken until 6a88a6c4, or from a release before 139a2c3a.
 - Frames of 224 x 224, a cgroup's limit, a GPU, and a cohort that is smaller than its fleet.
 - The durability of heads apart from their round, and the bytes written a day.

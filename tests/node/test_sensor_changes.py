@@ -32,7 +32,8 @@ def commit_round(store, node):
     if commit := node.take_commit(now):
         store.write_commit(commit)
         node.finish_commit(now)
-        now += CONFIG.fleet.round_seconds
+        # A node whose round numbers lead mesh time skips some rounds.
+        now = max(now + CONFIG.fleet.round_seconds, node._rounds.next_round_seconds + now)
     node.finish_job(node.take_job(now)(), now)
     store.write_commit(node.take_commit(now))
     node.finish_commit(now)

@@ -5,7 +5,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 
 | state | rank 1 | rank 2 | rank 3 |
 | --- | --- | --- | --- |
-| open | 3 | 28 | 17 |
+| open | 3 | 28 | 18 |
 | given up | 0 | 1 | 2 |
 | closed as a limit | 0 | 3 | 6 |
 | fixed | 154 | 319 | 251 |
@@ -54,6 +54,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [The live score of a slow drive overstates the accuracy elsewhere](bugs/live-score-overstates-new-site.md) | open |
 | 2 | [The movement limit delays a label stream, and makes up only part of a long wait](bugs/limit-delays-label-streams.md) | fixed |
 | 2 | [The shared encoder does not learn a kind of site that only small holders have](bugs/late-small-holders.md) | their updates now get their weight; an encoder that has already trained still learns less from them (open) |
+| 3 | [A small node keeps an early model after a neighbour's labels were replaced](bugs/snapshot-outlasts-replaced-labels.md) | open |
 | 3 | [A busy node needs more CPU than in 0.4.0](bugs/busy-node-is-late.md) | open: Under heavy requests and labels a node takes 1.3 to 1.4 times the CPU of 0.4.0. With the audit's rounds of 1.25 s, one with three sensors is near the limit of `progress` after a start or a deletion. |
 | 3 | [A new log's first surveys are incomplete, and its cohort overshoots](bugs/new-log-overshoots-cohort.md) | open |
 | 3 | [Buses carry a cut-off sequencer's entries, so the majority elects no other](bugs/isolated-sequencer-empties-sampled-cohort.md) | fixed |

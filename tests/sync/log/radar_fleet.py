@@ -45,9 +45,9 @@ def store_site_samples(host, row_count, latent_index=0):
     host.store_samples(range(row_count), create_samples(row_count, host.index, latent_index))
 
 
-def measure_accuracy(host, latent_index=0):
+def measure_accuracy(host, latent_index=0, model=None):
     samples = create_samples(1000, 999, latent_index)
-    predictions = Predictor(host.config).predict_rows(host.node.served.model, samples.inputs)["beam"]
+    predictions = Predictor(host.config).predict_rows(model or host.node.served.model, samples.inputs)["beam"]
     return 100 * np.mean(predictions.argmax(axis=1) == samples.labels["beam"].argmax(axis=1))
 
 

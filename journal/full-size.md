@@ -314,6 +314,9 @@ The fourth log had no such step and counted no more, so [that](bugs/new-log-over
 The questions, written before the run: does the release candidate, with its repairs of clocks, activation, storage and jobs, still meet the target on a second fresh seed, 2901?
 And does it keep every promise through the partition and the power cut? 12,000 processes do not fit one machine, and their memory makes 140 hosts the smallest cluster.
 
+**Seed 2901 closed 88.8% of the gap at round 30, and so misses the target.** That raises a further question, written before the next run: is that the seed, or has the code lost
+three points of the gap since 7450dad1? The candidate repeats seed 2801 until round 35, on the same number of hosts.
+
 ## How to run it
 
 **Train the references first,** on one machine, once for the seed. They do not depend on the protocol, and the run does not need them.

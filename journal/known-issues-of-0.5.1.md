@@ -69,7 +69,7 @@ The three remaining parts that [name earlier releases](class-ids.md#code-for-old
 ## The stores of the six releases
 
 Each released commit ingested 360 rows, with and without ids, in part through its running node. From 0.2.0 on, it deleted 20 and relabelled 20 there. The node was then killed with SIGKILL.
-This release started on that directory, and ingested the same files again. Each time, the ids, their order, the readings in float32 and the labels equalled those that the earlier release read. Each ran once, at 69022d26.
+This release started on that directory, and ingested the same files again. Each time, the ids, their order, the readings in float32 and the labels equalled those that the earlier release read. Each ran with one seed at 69022d26, and with another at 2078cd69.
 
 | commit | samples | deleted rows that returned | the file without ids | that release's backup, restored |
 | --- | --- | --- | --- | --- |

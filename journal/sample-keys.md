@@ -117,6 +117,19 @@ Of the 57 reproductions about files and corrections that were run on real proces
 | `samples/stopped_ingest_fills_disk_with_log` | Failed before this change too: the reserve grew into the last free space. Fixed. | |
 | `samples/repeated_readings_stall_deletion` | 5.0 s without a commit on one shared core. It passed on two, with 4.5 s. | |
 
+### The commands on a real node
+
+A script that knows each row ran random ingests, deletions, relabellings, backups, restores, wipes, exports and renamings of classes on one node, running or stopped. Its CSV files had six styles and up to 25,000 new rows.
+It killed the node or the command at random times, repeated the command, and compared an export with its model after each step. No row was lost, stored twice, returned or mislabelled. These were kills, and no power cuts.
+
+| commit | seeds | steps | interrupted commands | kills of the node |
+| --- | --- | --- | --- | --- |
+| 69022d26 and 2ba6e53a | 1 to 3 | 175 | 50 | 47 |
+| 2078cd69 | 11 to 13 | 128 | 43 | 29 |
+
+At 2078cd69, the store's model also passed seeds 400 to 429. Twelve published changes of classes, with seven kills and one restore, kept all 300 samples and ended with the right answers.
+Of 201 generated variants of two sample files and a file of corrections, at 69022d26, 122 gave the clean result, 11 the intended missing value or column, and 68 a refusal that names the cause.
+
 ## Cost
 
 `python -m benchmarks.ingest_speed` on two cores of a busy x86-64 server, alternating with 139a2c3a. Cells are elapsed seconds: ranges of three runs, or one run.

@@ -98,7 +98,7 @@ All are lockstep runs without a network. The shares use the 0.1M references, so 
 | No code only for old programs and mixed fleets; old nodes misread no manifest | Four real nodes of 0.5.1 upgraded in two areas without a loss, and refused the new manifest | Met, except for three small parts that are [not safe to delete](known-issues-of-0.5.1.md#mixed-fleets). |
 | Sample keys without content | A model agrees on 110 seeds, and the stores of all six releases take their grown files. `ingest` is 3 to 5 times as fast for small rows ([sample keys](sample-keys.md)) | Met, except for unnamed arrays, an overwritten path, a backup under other keys and the samples from before 0.5.0. The two reproductions that lost rows are now refused with their remedies. |
 | The known issues of these mechanisms are gone or refused | Of 22, 17 are gone, 1 is refused in part, and 4 remain ([the table](known-issues-of-0.5.1.md)) | Missed. |
-| The stores of all six released commits open with the same samples, labels and deletions | All six, after a kill of the earlier node; one run each ([the check](known-issues-of-0.5.1.md#the-stores-of-the-six-releases)) | Met. |
+| The stores of all six released commits open with the same samples, labels and deletions | All six, after a kill of the earlier node; two seeds each, one at 2078cd69 ([the check](known-issues-of-0.5.1.md#the-stores-of-the-six-releases)) | Met. |
 
 ## The planner and ONNX
 

@@ -1,8 +1,9 @@
 """Run the radio's loop on one real node under a memory limit, through kills and power cuts, and check every label.
 
-    python -m benchmarks.node_limits.soak --node-cores 0 1 --other-cores 2
+    unshare --mount python -m benchmarks.node_limits.soak --node-cores 0 1 --other-cores 2
 
-It needs root, for a volume whose power it can cut. Each interval of the first third and the last sixth has one fault.
+It needs root, for a volume whose power it can cut. Without `unshare`, another program's new mount namespace can copy
+that volume, which then stays shut down after a cut. Each interval of the first third and the last sixth has one fault.
 The others show whether the memory is level. Like the kernel, a monitor kills the trainer if the node exceeds the limit.
 The exit status is 1 if that happens, or if an acknowledged label is missing or wrong.
 """

@@ -102,7 +102,7 @@ def read_job_seconds(node):
 def read_memory_bytes(node):
     """Return the processes' PSS, with the trainer's mapped files counted whole, as on a machine with one node."""
     total_bytes = 0
-    with suppress(OSError, psutil.Error):
+    with suppress(OSError, LookupError, psutil.Error):  # An ending process has no sizes.
         for process in list_processes(node):
             lines = Path(f"/proc/{process.pid}/smaps_rollup").read_text().splitlines()[1:]
             sizes = {name: 1024 * int(value) for name, value, _ in map(str.split, lines)}

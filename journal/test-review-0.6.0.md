@@ -5,6 +5,7 @@
 Between 139a2c3a (release 0.5.1) and bfc9cc1b, 309 commits changed 329 files in `tests/`, and several mechanisms were deleted with their tests.
 A model that wrote none of the product asked three questions of each change: is it weaker, does a deleted mechanism justify that, and are users told?
 [The earlier reviews](test-review.md) cover the releases before.
+The same model then read each later commit's changes to existing tests, checkers and guarantees, up to 7ce11852.
 
 ## What was read, and what was only screened
 
@@ -57,6 +58,7 @@ These have no deleted mechanism behind them:
 | test | change | verdict |
 | --- | --- | --- |
 | `test_no_node_falls_below_its_best_in_fault_free_fleets[34]` | Its expected failure covers a second node, which loses 2.3 points. | 139a2c3a passes the test here without any loss, so this is a regression. It is an instance of an open bug, and no fix was tried. The case had left CI, so it went unseen until the release check. |
+| `test_neighbour_gains_from_labels_that_replace_lost_ones` | A served score of 40 to 50 is an expected failure if early models have most of the weight. | It scores 45 against 50 without AVX-512, and passes with it. The exception is narrow, the log's restart and the current model's score are now asserted, and [the cause](bugs/snapshot-outlasts-replaced-labels.md) is a known issue. |
 | `test_shared_running_statistics_reach_those_of_the_activations`, which is new | One case's limit fell from 60 to 40. | It scores 53 to 59, and the guarded defect 4. The served model's limit of 85 is unchanged. |
 | `test_worse_encoder_never_serves...` | The held-out scores are compared as the mean of three nodes. | Stricter overall: each node must now stay within 2 points on 2,000 new rows. |
 | `test_member_is_retained_after_a_lost_fork...` | The node has 70 labels, and the deletion of superseded models is off. | The first follows from the minimum of 64 positions. The assertions are unchanged. |
@@ -96,3 +98,19 @@ Yes. Each of the 11 checkers has a planted bug in CI, with full training. But 18
 - Five bugs were planted against tests with reduced training: serving before the catch-up, a catch-up that is always complete, a disk that is always current, no reserved privacy charge, and a forgotten exposure. Each failed a test, and the same tests passed without it.
 - Nothing ran the 184 cases during the redesign. Their first run, with full training for the 322, found three failures. One is fleet 34 above. 28a1ee76 fixed a hub's late heal. Fault seed 700534 [still fails](bugs/few-labels-fall-below-best.md#fault-seed-700534) with its test unchanged, so `make release-check` does not pass.
 - CI has no case of an outdated disk's bound in a rollout, of the pretrained example's README, or of a fault schedule with enough labels for sections. Run `make release-check` before each release.
+
+## The release as a newcomer gets it
+
+These ran on a shared x86-64 server with Python 3.11, at the release candidate 2078cd69 or at 0eaa77f9, whose `src/` is the same.
+
+| check | result |
+| --- | --- |
+| A new virtual environment, `pip install torch==2.13.0` from a local CPU build, then `pip install git+file://...` | It took 77 s, `pip check` passes, and the C executor is compiled. An earlier installation had every tracked file of the package. |
+| Every command of `docs/tutorial.md` and the README's example, in that environment on one core | All exit with 0, in 115 s. The pole scores 82.4, and 82.2 while it is cut off. The history shows the crash, and both nodes run the published manifest. |
+| Creating `.venv` in a fresh clone | 105 s |
+| `make demo` on two cores, one of which other work shared, twice | **Both failed,** with 39 and 43 violations of `availability` and one of `reconvergence`. 67 and 75% of the rounds were late, and 14 and 9% of the gap was closed. |
+| `make demo` on the same cores, idle | Passed in 114 s, with no violation, 97% of the gap and 5% late rounds. Its references were cached; training them had taken about 80 CPU seconds. |
+| The demo's scenario at `--speed 2` on one core | Passed in 268 s, with no violation |
+
+The demo uses four fifths of two cores, so it has little margin. The README now says that it fails on busy cores, and gives the slower command.
+The systemd steps, the container and the download of PyTorch from its own index were not run.

@@ -314,8 +314,66 @@ The fourth log had no such step and counted no more, so [that](bugs/new-log-over
 The questions, written before the run: does the release candidate, with its repairs of clocks, activation, storage and jobs, still meet the target on a second fresh seed, 2901?
 And does it keep every promise through the partition and the power cut? 12,000 processes do not fit one machine, and their memory makes 140 hosts the smallest cluster.
 
-**Seed 2901 closed 88.8% of the gap at round 30, and so misses the target.** That raises a further question, written before the next run: is that the seed, or has the code lost
-three points of the gap since 7450dad1? The candidate repeats seed 2801 until round 35, on the same number of hosts.
+**At 2078cd69, seed 2901 closed 88.8% of the gap at round 30, and so misses the target by 0.33 points.** It stayed at 89 to 90% until round 55, and ended at 91%. The worst group closed 78%. No checker found a violation, and none of 352,000 requests failed.
+
+That raised a further question, also written before its run: is that the seed, or had the code lost three points of the gap since 7450dad1? **It is the seed.** The same build repeated seed 2801 until round 35, and closed 92.1%, after 91.8% before.
+Its scores in rounds 10 to 30 are within 0.2 points of the earlier run's, so one run measures a seed well. The two seeds' mean is 90.5%: the release is at the target, and not safely above it.
+
+| round | 10 | 15 | 20 | 25 | **30** | 40 | 55 | 80 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| seed 2901: points | 59.8 | 72.9 | 79.7 | 82.2 | **83.5** | 85.0 | 86.1 | 87.9 |
+| `local` | | | | | **57.0** | 59.0 | | 64.1 |
+| `central` | | | | | **86.8** | 88.0 | | 90.2 |
+| gap closed | 29% | 66% | 84% | 89% | **89%** | 90% | 90% | 91% |
+| seed 2801: gap closed | 38% | 76% | 88% | 92% | **92%** | | | |
+
+Both ran on 142 machines of 8 cores, and cost 566 core-hours together. Seed 2901's references were trained by the code of bfc9cc1b.
+
+| seed 2901, until round 30 | |
+| --- | --- |
+| **Time to the target** | **550 s;** 89% after 250 s |
+| Least time for the work of 30 rounds | 65 s |
+| - its bytes at the budget's rate, on the mean node; on the busiest | 36 s; 157 s |
+| - its CPU time on the 1,136 cores; on the busiest node's own core | 65 s; 47 s |
+| **Phases: when half, 90% and the last had finished** | |
+| A node has its first model | 0.1, 0.2, 0.7 s |
+| A holder has an entry, from its append | 3.3, 5.7, 36 s |
+| A member has trained between rounds, from when that was due | 0.1, 0.3, 1.0 s |
+| A node has trained and committed, from that round's start | 3.5, 7.3, 12 s |
+| A restarted node has committed (whole run) | 1.0, 1.4, 6.7 s |
+| A cut-off node has the majority's heads, from the heal in round 55 | 10, 15, 45 s |
+| Predictions at the rooftops: the median, and the slowest 1% from | 2.6, 14 ms |
+| **The nodes' time** | |
+| Computing the round's job | 1.0% |
+| Committing to the disk | 0.2% |
+| Waiting for a core of the shared machine, before or in the job | 1.3% |
+| Waiting for the round's entries | 35% |
+| Waiting for the next round | 62% |
+| Beside those: sending | 2.7% |
+| Busy cores: the least, the median and the greatest machine | 15, 24, 38% |
+
+**Why the last ones were last.** The slowest tenth of the entries had travelled 67 hops, against 43, and the slowest commits had waited 7.0 s for their entries, against 3.2.
+
+| sensor | steps by round 30 | members of a step | of those, counted | contributors: least, median | steps in the 15 rounds before and during the partition |
+| --- | --- | --- | --- | --- | --- |
+| camera | 20 | 339 | 45% | 15, 137 | 11, 10 |
+| lidar | 21 | 379 | 35% | 1, 105 | 11, 10 |
+| position | 17 | 136 | 59% | 1, 87 | 11, 11 |
+| radar | 22 | 329 | 50% | 21, 142 | 10, 5 |
+
+**The majority kept 84% of its steps, against a target of 90%.** Radar's sequencer stood in the district that was cut off. The majority elected another after 6 rounds, and stepped again after 8. The copies agreed 5 rounds after the heal.
+
+### What stands in the way on this seed
+
+**It is the level that the encoders reach, and not their speed.** The seed has as many steps and contributors as 2801, its share is flat from round 25 on, and it is still 3.5% of the gap behind in round 80.
+
+| points below `central`, round 30 | beam | beam and blockage | blockage | radar alone | position alone | lidar alone |
+| --- | --- | --- | --- | --- | --- | --- |
+| seed 2801 | 0.5 | 2.6 | 4.3 | 2.6 | 3.9 | 0.8 |
+| seed 2901 | 1.9 | 3.3 | 4.6 | 4.6 | 5.4 | 2.3 |
+
+Blockage is the largest deficit on both seeds, and [needs other nodes' heads](blockage-in-a-mesh.md). The seeds differ mostly in beams, with every sensor. Lockstep had shown a spread of 88 to 93% between seeds too.
+Three logs again had [three steps of 900 to 1,300 members](bugs/new-log-overshoots-cohort.md), and camera's first sequencer kept its role until round 8. That explains the slow start, but position had neither, and is as far behind. So no change to the cohort was tried.
 
 ## How to run it
 

@@ -6,7 +6,7 @@ The state of each target. Figures are simulated unless stated, and from a busy m
 
 | target | measured | verdict |
 | --- | --- | --- |
-| 12,000 nodes, 5M, arriving labels: 90% of the gap at round 30, and 70% in every group, on real processes | 91.8% and 79% on the fresh seed 2801, held through a partition and a power cut, with no violation; 139a2c3a closed about 25% ([full size](full-size.md#on-a-fresh-seed)) | Met. |
+| 12,000 nodes, 5M, arriving labels: 90% of the gap at round 30, and 70% in every group, on real processes | 92.1% on seed 2801 and 88.8% on seed 2901, at 2078cd69; 78% in the worst group of both, and no violation. 139a2c3a closed about 25% ([full size](full-size.md#the-release)) | Met on one of two fresh seeds. The other reaches 90% in round 55. |
 | The daily city of 2,000 nodes: 90% at round 30, and 70% in every group | 76%, and 68 to 85%; one seed, before the [near cohort](near-cohort.md) | Not repeated since. |
 | 12,000 nodes, 0.1M, arriving labels: 90% at round 30 | 84%, and 68% in the worst group; real processes, seed 2802 ([full size](full-size.md#01m-parameters-again)) | Missed: the busiest relays' budgets limit the entries and the sums ([their bytes](trunk-budget.md)). |
 | 12,000 nodes with an archive: 15 rounds | 16, with 89.0% at round 15; real processes, seed 2803 ([full size](full-size.md#with-an-archive)) | Missed by one round. |
@@ -45,7 +45,7 @@ All are lockstep runs without a network. The shares use the 0.1M references, so 
 | A holder agrees 4 rounds after its path returns | After an outage of 8 rounds, 24 of 24 fresh seeds never disagree. After 14 rounds it takes 6.3 in the mean, from 9.8, and at most 4 on 3 of 12. No training ([the catch-up](catch-up-order.md)) | Met within the delay; missed beyond it. |
 | Nightfall is followed as in 0.5.0, plus the delay | At most 10 rounds later; seed 601, repeated with the present catch-up | Met. |
 | At 12,000 nodes, the majority keeps 90% of its steps and entry bytes through a partition | With 0.1M, all logs keep 100% of their steps during it and 98% after it, and their factors' size. The worst log keeps 88% and 77%, of five steps. No training, seed 9401 ([the catch-up](catch-up-order.md#a-district)) | Met in total, and missed for single logs. The engine did not run with 5M. |
-| The same on real processes, with 5M | 38 steps in the 15 rounds, after 41 before; the worst log took 7 after 10. The last cut-off node had the majority's heads after 2.8 rounds ([full size](full-size.md#on-a-fresh-seed)) | Met in total, and missed for one log of four. |
+| The same on real processes, with 5M | 93% of the steps on seed 2801. On seed 2901, 84%: one sequencer was cut off, and its log took 5 steps after 10. The last cut-off node had the majority's heads after 2.8 and 4.5 rounds ([full size](full-size.md#the-release)) | Met in total on one seed of two, and missed for one log of four on both. |
 | 99% of the district agree within 12 rounds; 45 with 5M | In that run, at once; all had caught up after 4. A district of 1,500 without buses, behind a step in every round, has 55% after 12 | Met in the scenario; missed in the harder case. |
 | No regression behind failing links | Without training, `valley` agrees 19 to 38 rounds after its heal on three seeds, of which two did not within 64 before ([entry size](entry-size.md#failing-links)) | Met there. |
 | The release checks pass on protocol 6 | Of the protocol's 49 cases, 47 passed and one failed as expected, before the last changes of the catch-up. The other was [a hub's backlog](entry-size.md#hubs), and passes now. The cases of nodes and operators did not run | Met in part. |

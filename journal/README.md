@@ -7,6 +7,7 @@ Start with [the targets](targets.md) and [the run at full size](full-size.md).
 
 - [targets](targets.md): The present state of each target.
 - [full-size](full-size.md): 12,000 real nodes with 5M parameters, where their time goes, and how to repeat the run.
+- [release-0.6.0](release-0.6.0.md): Release 0.6.0 beside 0.5.1 and the gossip rivals: rounds, points, CPU and latency.
 - [where-the-time-goes](where-the-time-goes.md): The profile of 12,000 nodes with 0.1M parameters, before the cohort.
 - [targets-0.5.0](targets-0.5.0.md): The targets at release 0.5.0.
 - [scale-0.5.0](scale-0.5.0.md): Release 0.5.0 with 1,000 and 12,000 real nodes.

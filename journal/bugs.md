@@ -60,7 +60,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 3 | [Buses carry a cut-off sequencer's entries, so the majority elects no other](bugs/isolated-sequencer-empties-sampled-cohort.md) | fixed |
 | 3 | [An encoder with dropout in evaluation mode is enrolled, and answers at random](bugs/dropout-in-evaluation-mode.md) | fixed for PyTorch's dropout; open for an encoder's own random masks |
 | 3 | [A link that is added, installed and removed by hand stays in force](bugs/unseen-edit-stays-in-force.md) | fixed for fleets whose keys and links compress to 16 KiB; open for larger ones, and for any key of a node that release 0.5.0 has enrolled |
-| 3 | [A new fleet whose labels arrive as a stream misses its target at round 20](bugs/streamed-labels-close-gap-late.md) | open: A new fleet of small nodes whose labels arrive as a stream closes 59 to 74% of its gap to central training by round 20, against a target of 90%. |
+| 3 | [A new fleet whose labels arrive as a stream misses its target at round 20](bugs/streamed-labels-close-gap-late.md) | open: A new fleet of small nodes whose labels arrive as a stream closes 70 to 83% of its gap to central training by round 20, against a target of 90%. |
 | 3 | [A new recording loses the rows that equal the whole earlier file](bugs/new-recording-repeats-earlier-file.md) | fixed, except for a file that is truncated in place and for an exact lap, for which no fix is possible |
 | 3 | [A node without earlier files skips the comparison of an encoder from before the upgrade](bugs/return-to-first-encoder-is-forced.md) | open |
 | 3 | [A restored node exits on a full disk if samples were deleted after its backup](bugs/restored-node-exits-on-full-disk.md) | fixed, except for the case under Limit; the rest is open |

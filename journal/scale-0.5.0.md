@@ -54,7 +54,13 @@ causes part of that. Smaller stream fleets [stall at about the same share of the
 3. Does the first answer hold on seeds that did not lead to its fix? Seeds 502 and 503 run for 30 rounds, on 20 machines each.
 4. Do 12,000 nodes with an archive reach the target by round 14, or at least by 0.3.0's round 18? Seed 502 runs for 25 rounds.
 
-All three ran at f01d2cca, with that commit's references. [Performance](../docs/performance.md#1000-and-12000-real-processes) has the scores.
+All three ran at f01d2cca, with that commit's references. These are the three runs of `city-1000-large-model.toml`:
+
+| seed, rounds | mesh | local | central | rounds to target | rounds to agree after the partition | CPU seconds per node and round | PSS, MiB |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 501, 110 | 87.5 | 63.9 | 88.3 | 22 | 6 | 0.38 | 225 |
+| 502, 30, without faults | 85.0 | 63.0 | 86.8 | 24 | | 0.45 | 180 |
+| 503, 30, without faults | 84.4 | 62.0 | 86.1 | 25 | | 0.46 | 180 |
 
 - **The third holds:** 24 and 25 rounds, with no violation.
 - **The fourth takes 16 rounds,** with 88% of the gap at round 14. At 4b0eef4 it took 18, with seed 201, at `--speed 0.7` on 48 machines, and 0.098 CPU seconds per node and round; now 0.17.

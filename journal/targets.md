@@ -11,8 +11,8 @@ The state of each target. Figures are simulated unless stated, and from a busy m
 | 12,000 nodes, 0.1M, arriving labels: 90% at round 30 | 84%, and 68% in the worst group; real processes, seed 2802 ([full size](full-size.md#01m-parameters-again)) | Missed: the busiest relays' budgets limit the entries and the sums ([their bytes](trunk-budget.md)). |
 | 12,000 nodes with an archive: 15 rounds | 16, with 89.0% at round 15; real processes, seed 2803 ([full size](full-size.md#with-an-archive)) | Missed by one round. |
 | That without label-rich nodes, or with them in one area and with one task: 80% | 75%; 72% with blockage and 75% with beams. Lockstep, seed 3. Without the rule that positions need 64 readings, the first two close 79 and 77% ([other rows](learning-rows.md#the-rows)) | Missed, also after that rule's cost. Not run with a network. |
-| `label-stream` by round 30 | Rounds 35, 45 and 23 on seeds 8101 to 8103; 87, 91 and 108% at round 30 ([other rows](learning-rows.md#the-rows)) | Missed on two of three seeds. |
-| `district` and the real datasets no slower and no lower | All four fleets end 0.1 to 0.9 points above 139a2c3a, on two fresh seeds. The lidar and `deepsense-sites` are 0.4 to 1.0 lower in round 10 | No lower. Those two start more slowly. |
+| `label-stream` by round 30 | Rounds 50, 26 and 26 on seeds 9711 to 9713, where 139a2c3a takes over 80, 80 and 45; 87, 95 and 100% at round 30 ([the comparison](release-0.6.0.md)) | Met on two of three seeds. |
+| `district` and the real datasets no slower and no lower | Rounds against 139a2c3a: `district` 10, 15, 10 against 14, 13, 11; cameras 7, 8, 6 against 6, 6, 6. All four fleets end within 0.4 points of it in the mean. Both releases miss the lidars' target, and gain nothing on `deepsense-sites` ([the comparison](release-0.6.0.md)) | No lower. The cameras take one round more, and the lidars are 4 and 7 points lower in round 10 on two seeds. |
 | At 12,000 nodes and 5M, about 20 steps by round 30 count most of their cohort | 21 or 22 steps, and 16 for position; 46 to 59% of the members count | Met for the steps. Missed for the share. |
 | Any of these with jobs of 2 s: at most 4% less | 0.2 points less, which is under 1%, at 500 nodes with 0.1M; one seed | Met at that size. |
 | No contribution counts twice | A model-based test of the real sender and receiver passes, and finds three planted bugs ([quorum](quorum-steps.md#evidence-that-no-contribution-counts-twice)) | Met. |
@@ -38,7 +38,7 @@ All are lockstep runs without a network. The shares use the 0.1M references, so 
 | target | measured | verdict |
 | --- | --- | --- |
 | `label-stream` needs at most 1.15 times the rounds without a delay | 1.06 on five seeds, with earlier learning ([activation](scheduled-activation.md)). Now 45 rounds against 23 on seed 8102, whose share falls back while the delay grows | Missed on the one seed that was repeated. |
-| `district` is no slower | Its target falls within the undelayed steps | Not run. |
+| `district` is no slower | 10, 15 and 10 rounds against 14, 13 and 11; on real processes 9, 18 and 11 against 14, 13 and 15 ([the comparison](release-0.6.0.md)) | Met in the mean; one seed is slower. |
 | Both checkers pass on five seeds of `stream-partition` and `stream-valley`, and on real processes | Five fresh seeds of each pass, one with training and four with random updates; `stream-valley` passes on real processes ([the checks](catch-up-order.md#the-checks-of-the-fourth-promise)) | Met, mostly without training. |
 | The same on `valley` and `city-1000-partition` | With training, three fresh seeds of `valley` heal within the bound, and one fails `agreement` in three rounds. With random updates, two of three fail `reconvergence`. The city was not run | Missed. |
 | The fault search passes 1,000 seeds | 60 fresh seeds pass with training. Of 750 with random updates, [10 fail](bugs/fault-seeds-without-training.md), most after a clock step | Missed, and not run in full. |

@@ -82,6 +82,7 @@ Start with [the targets](targets.md) and [the run at full size](full-size.md).
 ## Partitions and heals
 
 - [scheduled-activation](scheduled-activation.md): Serving each entry late, so that copies agree.
+- [delay-cost](delay-cost.md): What that delay costs a label stream.
 - [lagging-holders](lagging-holders.md): The earlier limit for holders that lag, since deleted.
 - [forks](forks.md): Which branch wins a fork.
 - [deletion-records](deletion-records.md): Deletions that outlast forks and backups.

@@ -65,7 +65,7 @@ Simulated unless stated, at d3304c76, and from seed 7303 on at ee0faace. Runs we
 | The same code without a delay | 35 | 35 | 45 | 24 | 22 | 32.2 |
 | Points at round 45, with the delay less without | -0.9 | 0.0 | -1.2 | -0.2 | -0.4 | -0.5 |
 
-The ratio is 1.06, against a target of 1.15. Seeds 7201 and 7202 chose the growth; the other three give 1.11. Without a delay, 9 of the 25 rounds from 41 to 45 were above the threshold, and with it none.
+The ratio is 1.06, against a target of 1.15; [with later learning](delay-cost.md) it is 1.31. Seeds 7201 and 7202 chose the growth; the other three give 1.11. Without a delay, 9 of the 25 rounds from 41 to 45 were above the threshold, and with it none.
 
 | scenario | seeds | `reconvergence` | `agreement` |
 | --- | --- | --- | --- |

@@ -37,9 +37,9 @@ All are lockstep runs without a network. The shares use the 0.1M references, so 
 
 | target | measured | verdict |
 | --- | --- | --- |
-| `label-stream` needs at most 1.15 times the rounds without a delay | 1.06 on five seeds, with earlier learning ([activation](scheduled-activation.md)). Now 45 rounds against 23 on seed 8102, whose share falls back while the delay grows | Missed on the one seed that was repeated. |
+| `label-stream` needs at most 1.15 times the rounds without a delay | 1.31: rounds 27, 80, 35, 21 and 26 against 27, 35, 35, 21 and 26, on seeds 8601 to 8605. Seed 8602 ran for 120 rounds and the others for 70. The delay costs 0.5 points ([its cost](delay-cost.md)) | Missed by one seed, which falls back to 88% in rounds 65 to 75. |
 | `district` is no slower | 10, 15 and 10 rounds against 14, 13 and 11; on real processes 9, 18 and 11 against 14, 13 and 15 ([the comparison](release-0.6.0.md)) | Met in the mean; one seed is slower. |
-| Both checkers pass on five seeds of `stream-partition` and `stream-valley`, and on real processes | Five fresh seeds of each pass, one with training and four with random updates; `stream-valley` passes on real processes ([the checks](catch-up-order.md#the-checks-of-the-fourth-promise)) | Met, mostly without training. |
+| Both checkers pass on five seeds of `stream-partition` and `stream-valley`, and on real processes | Five fresh seeds of each pass, one with training and four with random updates; a further one passes with training at 2078cd69; `stream-valley` passes on real processes ([the checks](catch-up-order.md#the-checks-of-the-fourth-promise)) | Met, mostly without training. |
 | The same on `valley` and `city-1000-partition` | With training, three fresh seeds of `valley` heal within the bound, and one fails `agreement` in three rounds. With random updates, two of three fail `reconvergence`. The city was not run | Missed. |
 | The fault search passes 1,000 seeds | 60 fresh seeds pass with training. Of 750 with random updates, [10 fail](bugs/fault-seeds-without-training.md), most after a clock step | Missed, and not run in full. |
 | A holder agrees 4 rounds after its path returns | After an outage of 8 rounds, 24 of 24 fresh seeds never disagree. After 14 rounds it takes 6.3 in the mean, from 9.8, and at most 4 on 3 of 12. No training ([the catch-up](catch-up-order.md)) | Met within the delay; missed beyond it. |
@@ -90,9 +90,9 @@ All are lockstep runs without a network. The shares use the 0.1M references, so 
 | --- | --- | --- |
 | A declared rotation recovers in 6 labels | 4 in the median run; 76.5 of 79.7 points at 6. Two real sites that were not tuned on, three seeds each, labels in random order ([site changes](site-changes.md)) | Met. |
 | An undeclared rotation recovers in 64 | 73.0 of 80.3 at 32, and 77.2 of 80.4 at 64, from 24.2 and 71.7 | Met on average. At least half of the runs stay over 5 points short until it is declared. |
-| An obstacle recovers in 64 | 77.8 of 80.4 on average, and 64 in the median run | Met. |
+| An obstacle recovers in 64 | 77.8 of 80.4 on average, and 64 in the median run | Met. A node still [forgets it](bugs/history-drops-obstacle.md) after thousands of labels from elsewhere. |
 | A new lane or road costs at most 3 more than no correction | 0.1 and 0.8 on average; 3 and 35 at worst | Met. |
-| An unchanged site loses under 0.5 | 0.0 on the real sites. An audit's stationary site lost 4 points to a false expert; since the fix, none of 500 offline estimates is false | Met. |
+| An unchanged site loses under 0.5 | 0.0 on the real sites. Stationary sites of the audits lost 4 points to false experts, from two causes. Since both fixes, 1 of 3,000 offline estimates is false ([site changes](site-changes.md#one-switch-for-the-whole-site)) | Met on the real sites. |
 | `drift.toml` both ways | At round 200, seed 0: 74.9 points declared, 42.8 undeclared, and 65.9 with 0.5.1 | Run. Declared, it closes 99% of the gap. Undeclared, with 5 labels a node, it loses 23 points against 0.5.1 and misses its expectation. |
 | Labels are stored by class id, and no change of configuration rewrites one | 42 cases of earlier bugs and random steps agree with a model; the five known issues are gone. On 300 random histories of 0.5.1 that were not tuned on, every store trains the same classes ([class ids](class-ids.md)) | Met. It saved about 220 lines, not 600. |
 | No code only for old programs and mixed fleets; old nodes misread no manifest | Four real nodes of 0.5.1 upgraded in two areas without a loss, and refused the new manifest | Met, except for three small parts that are [not safe to delete](known-issues-of-0.5.1.md#mixed-fleets). |

@@ -28,3 +28,4 @@ A history of half the rows, in place of an eighth, only delays the loss. The tab
 ## What a fix needs
 
 Either the corrections are stored, or a row ages only with later rows from its own area. The loader, the buffer and the heads would all need those areas.
+That changes which rows every node trains on, so it was not attempted for 0.6.0.

@@ -56,13 +56,14 @@ All are lockstep runs without a network. The shares use the 0.1M references, so 
 
 | target | measured | verdict |
 | --- | --- | --- |
-| CI passes on any CPU, in 10 minutes | 426 s on 32 idle cores, with the installation ([duration](test-duration.md)). The whole suite ran once without AVX-512, and one test needed a lower limit. With the two other settings, [three tests fail](test-kernels.md#the-whole-suite-with-the-two-other-commands) | Met for the time. Missed for the kernels. |
-| A late or incomplete job never replaces a better model | A fall of 0 points on a real node, from 56; under 2 in the tests ([late jobs](late-jobs.md)) | Met. |
+| CI passes on any CPU, in 10 minutes | 426 s on 32 idle cores, with the installation ([duration](test-duration.md)). The whole suite ran once without AVX-512, and one test needed a lower limit. With the two other settings, [three tests failed](test-kernels.md#the-whole-suite-with-the-two-other-commands), and pass since their setups changed | Met for the time. Missed for the kernels. |
+| A late or incomplete job never replaces a better model | A fall of at most 1 point after the slowdown in 24 runs of a real node, from 56; under 2 in the tests ([late jobs](late-jobs.md)) | Met. That node [can fall without a late job](bugs/few-labels-fall-below-best.md#a-lone-node-with-an-lstm). |
 | State that training changes is handled or refused | 98 points at entry 25 on a real node, from 47 ([module state](module-state.md)) | Met, but a shared mean that is tens of deviations from 0 never arrives. |
 | Single values may be missing | 93.8 without the weakest beam on a real node, from 11; 96.3 with it ([missing values](missing-values.md)) | Met. |
 | What `enroll` accepts trains, serves and exports | 17 of 17 in the table test; 38 of 40 others at first, and packed sequences since ([architectures](architectures.md)) | Met, except for what an exported file cannot hold, such as a call of NumPy. |
 | Healthy nodes report no faulty hardware | No quarantine in 70 rounds on a real node ([the bug](bugs/healthy-node-quarantines-itself.md)) | Met. |
 | Static positions send no update | None in 459 sets of 2 to 40 positions; 50 to 70 positions gain at most 0.053 ([the rule](bugs/noisy-positions-count-as-distinct.md#the-rule-that-replaced-the-exemptions)) | Met, except in very mixed units. [A single scene with varying gain](bugs/lone-scene-counts-as-distinct.md) still counts as distinct. |
+| All outside reproductions pass | 332 of 343 at 2078cd69. Nine more pass with one change each ([every run](reproductions-0.6.0.md)) | Missed: blockage gains nothing, three need a declared antenna, and one has no verdict. |
 | No attack gains over 0.1 in the mean | At most 0.080, and 0.084 on the worst seed, in all 28 cases of `benchmarks.reading_privacy` (seeds 101 to 103, [table](reproductions-0.6.0.md#privacy)) | Met. The unusual situations of `review` were not repeated. |
 | Only the node's user and root reach its samples; process 1; threads by the quota | Tests in real user and PID namespaces. The quota is tested without a real cgroup ([hosts](ordinary-hosts.md#process-1)) | Met. |
 

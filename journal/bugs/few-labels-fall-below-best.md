@@ -1,9 +1,9 @@
 # A node with few labels falls below its best score
 
-- State: open: in 2 of 40 fresh fleets, a node with few labels falls 2.3 or 5.0 points below its best score without a fault, and nodes with about 500 labels lost up to 4.6 in audits and 6.7 in one simulation.
+- State: open: in 2 of 40 fresh fleets, a node with few labels falls 2.3 or 5.0 points below its best score without a fault, and nodes with about 500 labels lost up to 4.6 in audits and 6.7 in one simulation. A lone node with a new LSTM lost up to 11.
 - Rank: 2
 - Promises: P63, P65
-- Scripts: none
+- Scripts: `slow_round_drops_stepped_head`, with `--control`
 - Found by: the fault search (K6)
 - Tests: `tests/simulator/test_few_labels.py::test_fault_schedule_with_few_labels_has_no_failure`, `tests/simulator/test_few_labels.py::test_small_node_keeps_its_score_while_the_shared_encoder_gets_worse_for_it`, `tests/node/test_slots.py`, `tests/simulator/test_few_labels.py::test_no_node_falls_below_its_best_in_fault_free_fleets`, `tests/simulator/test_fault_search.py::test_fault_schedule_of_an_open_bug_breaks_no_promise`
 - Expected to fail: `tests/simulator/test_fault_free_losses.py`
@@ -146,3 +146,18 @@ With 0.5.1 it falls from 84.6 to 80.5, which is within its limit.
 
 The loss is gradual, and two thirds of it precede the first snapshot in round 6. No fault touches the node then. Its linear head alone falls from 83.5 to 79.7, so the shared encoders get worse for it,
 while its 45 held-out rows stay at 87 to 90. An earlier snapshot would limit this loss, but [did not help other fleets](#the-present-size-and-three-more-attempts).
+
+## A lone node with an LSTM
+
+The script `slow_round_drops_stepped_head` has one real node with 600 regression labels, a custom LSTM and rounds of 1 s. It scores 200 new rows at each of the first eight entries.
+With `--control` there is no fault. All runs had eight cores.
+
+| commit | runs at a time | trigger | runs of 24 that fall by over 2 points | largest fall | mean R² at entry 8 |
+| --- | --- | --- | --- | --- | --- |
+| 139a2c3a | up to 12 | none | 0 | 2 | 80.5 |
+| 2078cd69 | up to 12 | none | 8 | 8 | 93.2 |
+| 2078cd69 | up to 4 | none | 3 | 11 | 93.8 |
+| 2078cd69 | up to 12 | slow evaluations | 3 | 6 | 93.1 |
+
+So 0.6.0 scores 13 points more, and less steadily. The worst run went from 81 to 70 at entry 2, and had 88 at entry 8. The falls begin by entry 4.
+The cause is not traced, and may differ from that of the other losses here. No test covers this case.

@@ -206,6 +206,7 @@ Start with [the targets](targets.md) and [the run at full size](full-size.md).
 - [check-of-0.6.0-first](check-of-0.6.0-first.md): The first independent check of 0.6.0.
 - [check-of-0.6.0-second](check-of-0.6.0-second.md): The second one.
 - [check-of-0.6.0-third](check-of-0.6.0-third.md): The third one, with the four audits.
+- [release-0.6.0-audits](release-0.6.0-audits.md): The audits and the recorded load on the release candidate.
 - [reproductions-0.6.0](reproductions-0.6.0.md): The runs of all outside reproductions on 0.6.0, their twins, and the privacy attacks.
 - [release-candidate](release-candidate.md): The release checks after 0.5.0.
 - [release-0.5.0](release-0.5.0.md): The checks of release 0.5.0.

@@ -5,7 +5,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 
 | state | rank 1 | rank 2 | rank 3 |
 | --- | --- | --- | --- |
-| open | 3 | 28 | 18 |
+| open | 3 | 29 | 19 |
 | given up | 0 | 1 | 2 |
 | closed as a limit | 0 | 3 | 6 |
 | fixed | 154 | 319 | 251 |
@@ -28,6 +28,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [Another holder's deletion takes a present holder's snapshots, and 14 to 24 points](bugs/deletion-lowers-present-holder.md) | fixed up to the score of the holder's `local`; the rest is open |
 | 2 | [A node does not regain its score after the deletion of a large wrong ingest](bugs/deleted-ingest-leaves-lower-score.md) | open |
 | 2 | [A node with few labels falls below its best score](bugs/few-labels-fall-below-best.md) | open: in 2 of 40 fresh fleets, a node with few labels falls 2.3 or 5.0 points below its best score without a fault, and nodes with about 500 labels lost up to 4.6 in audits. |
+| 2 | [The start of a rollout changes a small node's mixture, and lowers its score](bugs/rollout-start-reweights-models.md) | open |
 | 2 | [One new label moves a node's score by 10 points](bugs/one-label-flips-score.md) | open |
 | 2 | [A node's score dips while labels keep arriving](bugs/score-dips-in-label-stream.md) | open only in a build without kernel heads, whose late nodes dip by up to 3.4 points. [Unmodified nodes](bugs/score-dips-in-label-stream.md#unmodified-nodes) dipped by at most 1.6 in 27 runs. The loss after a wipe [has its own file](bugs/wipe-loses-stepped-weights.md). |
 | 2 | [A reinstalled node never answers while a rollout to a worse encoder is open](bugs/reinstalled-node-never-answers.md) | fixed for published changes and for built-in encoders; open if the change was not published and the replaced encoder has a custom factory or a weights file |
@@ -55,7 +56,8 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [The movement limit delays a label stream, and makes up only part of a long wait](bugs/limit-delays-label-streams.md) | fixed |
 | 2 | [The shared encoder does not learn a kind of site that only small holders have](bugs/late-small-holders.md) | their updates now get their weight; an encoder that has already trained still learns less from them (open) |
 | 3 | [A small node keeps an early model after a neighbour's labels were replaced](bugs/snapshot-outlasts-replaced-labels.md) | open |
-| 3 | [A busy node needs more CPU than in 0.4.0](bugs/busy-node-is-late.md) | open: Under heavy requests and labels a node takes 1.3 to 1.4 times the CPU of 0.4.0. With the audit's rounds of 1.25 s, one with three sensors is near the limit of `progress` after a start or a deletion. |
+| 3 | [A busy node needs more CPU than in 0.4.0](bugs/busy-node-is-late.md) | open: With the audit's rounds of 1.25 s, nodes with two or three sensors stall for up to 5.2 rounds, which fails `progress` in 6 of 9 audits of 0.6.0. |
+| 3 | [A restarted server ends a model whose refit is overdue](bugs/restarted-server-ends-model.md) | open |
 | 3 | [A new log's first surveys are incomplete, and its cohort overshoots](bugs/new-log-overshoots-cohort.md) | open |
 | 3 | [Buses carry a cut-off sequencer's entries, so the majority elects no other](bugs/isolated-sequencer-empties-sampled-cohort.md) | fixed |
 | 3 | [An encoder with dropout in evaluation mode is enrolled, and answers at random](bugs/dropout-in-evaluation-mode.md) | fixed for PyTorch's dropout; open for an encoder's own random masks |

@@ -1,6 +1,6 @@
 # A busy node needs more CPU than in 0.4.0
 
-- State: open: Under heavy requests and labels a node takes 1.3 to 1.4 times the CPU of 0.4.0. With the audit's rounds of 1.25 s, one with three sensors is near the limit of `progress` after a start or a deletion.
+- State: open: With the audit's rounds of 1.25 s, nodes with two or three sensors stall for up to 5.2 rounds, which fails `progress` in 6 of 9 audits of 0.6.0.
 - Rank: 3
 - Found by: [the release's audits](../release-0.5.0.md#audits)
 - Tests: `tests/runtime/test_slow_refit.py::test_node_commits_during_a_long_refit_after_a_deletion` (expected failure)
@@ -64,3 +64,7 @@ Six runs on 8 idle cores each failed. `progress` failed as at 48160976. We trace
 | `run` 4106 | `disagreement` of up to 1.24 | The checker. West-bus selected `local` in round 74, and rightly: its beam score rose from 84.8 to 87.2 at once, and to 91.8 later. Its export so had private encoders, which promise 4 does not cover. The other copies differed by at most 0.029. |
 
 `disagreement` now compares the weights of the nodes that do not serve `local`. One that does must report a log entry that another holder reports within two rounds. No command exports its copy, which `simulate` and `cluster` read from the checkpoint.
+
+## The audits of 0.6.0
+
+[Their entry](../release-0.6.0-audits.md#late-jobs) has the runs and a profile of the stalls. Under heavy requests and labels, 0.5.0 had taken 1.3 to 1.4 times the CPU of 0.4.0.

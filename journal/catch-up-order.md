@@ -78,3 +78,25 @@ The far side of `valley` lags by 5 to 12 entries for good, and sometimes by more
 Nightfall, seed 601, scores 78, 94 and 98 points after 30, 40 and 50 rounds, and 27, 79 and 86 on the node without labels. That is at least release 0.5.0's ten rounds earlier.
 
 **The delay can cost `label-stream` its target.** Seed 8102 reaches 90% of the gap in round 23 without a delay. With it, the share falls back to about 90% while the served entry lags, and the report counts 45 rounds.
+
+## The checks of the release
+
+All are simulated, on fresh seeds.
+
+| scenario | seeds | commit | training | result |
+| --- | --- | --- | --- | --- |
+| `stream-valley` | 9511 to 9515 | 2078cd69 | Yes | Both checkers pass. The heals take 6 to 26 rounds, with bounds of 29 to 44. |
+| `stream-partition` | 9521 to 9525 | 2078cd69 | Yes | Both pass; 5 to 10 rounds, with bounds of 24 to 29. |
+| `valley` | 9531 to 9535 | 2078cd69 | Yes | `reconvergence` passes; 34 to 44 rounds, with bounds of 41 to 56. **`agreement` fails on 9531, 9533 and 9534,** with 5, 17 and 15 findings in rounds 8 to 29. |
+| `city-1000-partition` | 9301, up to round 104 | bfc9cc1b | No | Both pass. All copies agree from 16 rounds after the heal on, with a bound of 43. |
+| The fault search | 200 of the range from 460000; 125 from 470000, 471000 and 472000 with `--early-delay` | 2078cd69 | Yes | **460089 and 472000 fail.** |
+| The same | 110 from 450000 | 28a1ee76 | Yes | All pass. |
+| The same | 300 of the range from 440000, with `--early-delay` | 476e3046 | Yes | **440148, 440240 and 440265 fail.** |
+| The same | 300 from 430000, with `--early-delay`; 90 of the range from 431000 | 476e3046; 28a1ee76 | No | All pass. |
+
+[The bug file](bugs/fault-seeds-without-training.md#what-remains) has the failed seeds' causes. The searches that we stopped early ran their longest schedules first.
+
+All of `valley`'s findings are in young logs, whose entries have no delay. In the cases that we read, the holders behind the failing links have forked and then wait for the winner's entries or snapshot.
+They stop at different entries of their own branches, and do not fetch each other's meanwhile. A fix must fetch entries of a branch that has lost, which is not built.
+
+With training, the city took 3.2 core-minutes a round, so we stopped seed 9501 after 13 rounds. Without, it takes about one. The engine did not run at 12,000 nodes with 5M.

@@ -39,9 +39,9 @@ All are lockstep runs without a network. The shares use the 0.1M references, so 
 | --- | --- | --- |
 | `label-stream` needs at most 1.15 times the rounds without a delay | 1.31: rounds 27, 80, 35, 21 and 26 against 27, 35, 35, 21 and 26, on seeds 8601 to 8605. Seed 8602 ran for 120 rounds and the others for 70. The delay costs 0.5 points ([its cost](delay-cost.md)) | Missed by one seed, which falls back to 88% in rounds 65 to 75. |
 | `district` is no slower | 10, 15 and 10 rounds against 14, 13 and 11; on real processes 9, 18 and 11 against 14, 13 and 15 ([the comparison](release-0.6.0.md)) | Met in the mean; one seed is slower. |
-| Both checkers pass on five seeds of `stream-partition` and `stream-valley`, and on real processes | Five fresh seeds of each pass, one with training and four with random updates; a further one passes with training at 2078cd69; `stream-valley` passes on real processes ([the checks](catch-up-order.md#the-checks-of-the-fourth-promise)) | Met, mostly without training. |
-| The same on `valley` and `city-1000-partition` | With training, three fresh seeds of `valley` heal within the bound, and one fails `agreement` in three rounds. With random updates, two of three fail `reconvergence`. The city was not run | Missed. |
-| The fault search passes 1,000 seeds | 60 fresh seeds pass with training. Of 750 with random updates, [10 fail](bugs/fault-seeds-without-training.md), most after a clock step | Missed, and not run in full. |
+| Both checkers pass on five seeds of `stream-partition` and `stream-valley`, and on real processes | Five fresh seeds of each pass with training at 2078cd69 ([the checks](catch-up-order.md#the-checks-of-the-release)). `stream-valley` passed on real processes at an earlier commit | Met. |
+| The same on `valley` and `city-1000-partition` | `valley` with training at 2078cd69: all five fresh seeds pass `reconvergence`, and three fail `agreement`, only before round 30. One seed of the city passes both, without training, at bfc9cc1b ([the checks](catch-up-order.md#the-checks-of-the-release)) | Missed for `valley`; not run in full for the city. |
+| The fault search passes 1,000 seeds | With training, 2 of 325 fresh seeds fail at 2078cd69, and 3 of 410 at two commits before it. With random updates, none of 390 fails there ([the seeds](bugs/fault-seeds-without-training.md#what-remains)) | Missed, and not run in full. |
 | A holder agrees 4 rounds after its path returns | After an outage of 8 rounds, 24 of 24 fresh seeds never disagree. After 14 rounds it takes 6.3 in the mean, from 9.8, and at most 4 on 3 of 12. No training ([the catch-up](catch-up-order.md)) | Met within the delay; missed beyond it. |
 | Nightfall is followed as in 0.5.0, plus the delay | At most 10 rounds later; seed 601, repeated with the present catch-up | Met. |
 | At 12,000 nodes, the majority keeps 90% of its steps and entry bytes through a partition | With 0.1M, all logs keep 100% of their steps during it and 98% after it, and their factors' size. The worst log keeps 88% and 77%, of five steps. No training, seed 9401 ([the catch-up](catch-up-order.md#a-district)) | Met in total, and missed for single logs. The engine did not run with 5M. |
@@ -49,7 +49,7 @@ All are lockstep runs without a network. The shares use the 0.1M references, so 
 | 99% of the district agree within 12 rounds; 45 with 5M | In that run, at once; all had caught up after 4. A district of 1,500 without buses, behind a step in every round, has 55% after 12 | Met in the scenario; missed in the harder case. |
 | No regression behind failing links | Without training, `valley` agrees 19 to 38 rounds after its heal on three seeds, of which two did not within 64 before ([entry size](entry-size.md#failing-links)) | Met there. |
 | The release checks pass on protocol 6 | Of the protocol's 49 cases, 47 passed and one failed as expected, before the last changes of the catch-up. The other was [a hub's backlog](entry-size.md#hubs), and passes now. The cases of nodes and operators did not run | Met in part. |
-| Heals meet their bound across failing links in series | 9 of 180 are late, from 7 ([the bug](bugs/heal-across-failing-links.md#what-the-late-heals-lack)) | Missed. |
+| Heals meet their bound across failing links in series | 11 of 180 are late at 476e3046, without training; more hellos left 8 ([the bug](bugs/heal-across-failing-links.md#attempts-that-failed)) | Missed. |
 | Saturated machines cost only time | 16 elections in place of 160, on 200 simulated nodes ([slow meshes](slow-meshes.md)) | Mostly met; not repeated on real machines. |
 
 ## Right answers, leaks and CI

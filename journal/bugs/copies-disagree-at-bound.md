@@ -173,3 +173,7 @@ The entries without a delay were counted in steps, so they lasted longest where 
 some holder was over the threshold in 47 of the probed rounds before round 68, and `reconvergence` failed with 0.056 in round 65. `agreement` exempts all of those rounds.
 01c087d9 counts them in rounds. The verdict at a bound within those rounds still depends on whether an entry is in flight. [The check](../check-of-0.6.0-first.md#steps-and-scheduled-activation) has a simulated case.
 A least delay of one slot, also for a young log, might remove it; that was not tried.
+
+## Young logs in release 0.6.0
+
+On three of five fresh seeds of `valley`, holders that a path connects differ before round 30, while their entries have no delay. [The checks of the release](../catch-up-order.md#the-checks-of-the-release) have the cause.

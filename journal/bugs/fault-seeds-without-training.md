@@ -32,9 +32,15 @@ The usual probes, at the start of a round, cannot see that; a clock step had mov
 
 ## What remains
 
+The seeds with training are from [the checks of the release](../catch-up-order.md#the-checks-of-the-release).
+
 | seed | finding | cause |
 | --- | --- | --- |
 | 421282 | `agreement`, in one round | Both branches had inherited a lead from an earlier fork. A lead counts only as far as its labels are present, and a survey misses the holders that have just changed the branch. So each branch's new head ranked below the other's older one. The fix is a change of the order, which was too late for this release. |
 | 420177 | `reconvergence`, in a probe in the middle of a round | Entries without a delay have no common switch time. A holder of only that log commits them at once, and one that also has an activation commits them 0.7 round later. |
 | 440148, with training | `agreement`, in such a probe | The end of a pin does not wait for the switch, as documented. |
 | 421013 | `availability`, in one round | Mesh time led the wall clocks by 2.5 rounds, and a node restarted twice. Its last round was numbered by its unconfirmed clock, so the confirmed one took the disk for outdated. The fixes had only moved the seed's crashes. |
+| 440240, with training | `convergence`, by a tenth of a round | A revoked holder had just seen a gap between entries, so it waited 14 rounds before its election. The invariant's bound of 13 assumes stable links. |
+| 440265, with training | `answers`: 6.4 points, in one round | A holder's disk was restored to an empty one while a link cut it off from the other holders. It served a new log after the timeout. |
+| 460089, with training | `availability`, in four rounds | A node refused requests while it caught up after two restores, three rounds apart. We did not trace why the checker does not exempt that. |
+| 472000, with training | `double_count`, after a pause | Probably the invariant's error again. It had charged an entry to the credit of a sum that never arrived, and the other credits had expired when that sum was released. We did not confirm that the sum was lost. It was stale at its release, so its sender could not use it. |

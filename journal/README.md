@@ -1,7 +1,7 @@
 # The journal
 
 Each entry records one design decision or measurement: the problem, the options with their numbers, and what failed. An entry describes the code of its time, and [the manual](../README.md#documentation) today's.
-Start with [the targets](targets.md) and [the run at full size](full-size.md).
+Start with [the targets](targets.md), [the run at full size](full-size.md) and [the comparison with 0.5.1](release-0.6.0.md).
 
 ## Targets and measurements
 

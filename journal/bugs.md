@@ -1,25 +1,21 @@
 # Bugs since 0.3.0
 
 Failures that share a cause count as one. Rank 1 is lost data, a wrong answer, a serious hole or a crash loop; rank 2 is the rarer or smaller of those;
-rank 3 is any other broken promise. A bug that is fixed in part counts as open.
+rank 3 is any other broken promise. A bug that is fixed in part counts as open. The open ones come first, by rank, and [the known issues](../docs/known-issues.md) have those that affect users.
 
 | state | rank 1 | rank 2 | rank 3 |
 | --- | --- | --- | --- |
-| open | 3 | 29 | 19 |
+| open | 3 | 28 | 18 |
 | given up | 0 | 1 | 2 |
 | closed as a limit | 0 | 3 | 6 |
-| fixed | 154 | 319 | 251 |
+| fixed | 154 | 320 | 253 |
 
 | rank | bug | state |
 | --- | --- | --- |
 | 1 | [With four to six unequal roads, the last one stops earlier roads from training](bugs/further-road-discards-roads.md) | fixed for the regression; open for the cases under What remains |
 | 1 | [One holder's deletion erases what holders with spent privacy budgets had taught](bugs/deletion-erases-spent-holders.md) | fixed for those holders; open for the cases under Cost |
 | 1 | [With a copy of `node.toml`, `ingest` and `samples delete` succeed and never reach the node](bugs/copied-config-hides-node.md) | fixed, except for the copies under Limit, for which no fix is possible; the rest is open |
-| 1 | [A city's served encoders stop learning after their first 16 entries](bugs/city-stops-learning.md) | fixed |
 | 2 | [After a wipe, a correction can miss its row in a backup, or apply to a new recording](bugs/corrections-miss-other-keys.md) | open; fixed for the first case |
-| 2 | [After a wipe, samples that return only in part can count as later than a declared change](bugs/partial-return-misplaces-declaration.md) | fixed; with unordered ids, up to 3% of the samples still count as later |
-| 2 | [A new road beside an obstacle ends that obstacle's expert](bugs/road-ends-local-expert.md) | fixed; no release had it |
-| 2 | [A wiped node in a trained fleet scores lower for its first rounds](bugs/wipe-lowers-first-scores.md) | fixed |
 | 2 | [Thousands of later labels displace those that show an obstacle](bugs/history-drops-obstacle.md) | open |
 | 2 | [A drifting position overrides a better sensor](bugs/drifting-position.md) | fixed for most drives in recorded order; open for two whose errors agree along the road, for some shuffled drives, and for masks with about 100 labels |
 | 2 | [A heal across several failing links in series can miss its bound](bugs/heal-across-failing-links.md) | open: across links in series that are each down a fifth of the time, about 6% of the forks outlast the bound, from 20%. |
@@ -32,14 +28,6 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [One new label moves a node's score by 10 points](bugs/one-label-flips-score.md) | open |
 | 2 | [A node's score dips while labels keep arriving](bugs/score-dips-in-label-stream.md) | open only in a build without kernel heads, whose late nodes dip by up to 3.4 points. [Unmodified nodes](bugs/score-dips-in-label-stream.md#unmodified-nodes) dipped by at most 1.6 in 27 runs. The loss after a wipe [has its own file](bugs/wipe-loses-stepped-weights.md). |
 | 2 | [A reinstalled node never answers while a rollout to a worse encoder is open](bugs/reinstalled-node-never-answers.md) | fixed for published changes and for built-in encoders; open if the change was not published and the replaced encoder has a custom factory or a weights file |
-| 2 | [Without a manifest, a rollback does not pass a node of release 0.5.0](bugs/rollback-stops-at-earlier-release.md) | fixed |
-| 2 | [An upgrade of PyTorch changes frozen weights under the same digest](bugs/constants-change-under-one-digest.md) | fixed |
-| 2 | [After reordered classes and a wipe, a restore undoes the corrections of rows without ids](bugs/restore-after-wipe-returns-class-samples.md) | fixed |
-| 2 | [A store whose class list precedes the manifest's history gives a removed class's labels to an added one](bugs/list-before-history-takes-other-class.md) | fixed |
-| 2 | [A new name renames the wrong class if the same edit brings back a removed one](bugs/returning-class-misdirects-renaming.md) | fixed |
-| 2 | [A node that is enrolled with an unpublished renaming loses its labels of that class](bugs/draft-renaming-loses-labels.md) | fixed |
-| 2 | [A store that missed a draft gives a removed class's labels to a renamed one](bugs/missed-draft-renames-removed-class.md) | fixed |
-| 2 | [Labels of a withdrawn draft class become those of the next draft's class](bugs/withdrawn-draft-class-is-renamed.md) | fixed |
 | 2 | [A removed link ends although its replacement has never been up](bugs/kept-link-ends-too-early.md) | fixed; the rest is open |
 | 2 | [A wiped node with few labels scores less than before](bugs/wipe-loses-stepped-weights.md) | fixed, except for snapshots that release 0.5.0 took, whose earlier rounds no node has kept; the rest is open |
 | 2 | [An older relabelling in the corrections file undoes a later correction of the same sample](bugs/older-relabelling-undoes-later-correction.md) | fixed, except for the case under Limit; the rest is open |
@@ -53,42 +41,39 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [Small holders keep answering from another holder's deleted wrong labels](bugs/earlier-model-serves-deleted-labels.md) | fixed for the answers; the rest is open |
 | 2 | [The leaves of a hub catch up after the bound](bugs/hub-heal-exceeds-bound.md) | open: A hub with 12 leaves that lose a fork together heals in 29 to 37 rounds, about twice what its snapshots require, and one with 8 can take 26 in a new fleet; the usual bound is 23 or 24. |
 | 2 | [The live score of a slow drive overstates the accuracy elsewhere](bugs/live-score-overstates-new-site.md) | open |
-| 2 | [The movement limit delays a label stream, and makes up only part of a long wait](bugs/limit-delays-label-streams.md) | fixed |
 | 2 | [The shared encoder does not learn a kind of site that only small holders have](bugs/late-small-holders.md) | their updates now get their weight; an encoder that has already trained still learns less from them (open) |
+| 2 | [After a restore of an earlier backup, a later backup loses its corrections](bugs/earlier-backup-undoes-later-corrections.md) | fixed, except for the case under Limit; the rest is open |
 | 3 | [A small node keeps an early model after a neighbour's labels were replaced](bugs/snapshot-outlasts-replaced-labels.md) | open |
 | 3 | [A busy node needs more CPU than in 0.4.0](bugs/busy-node-is-late.md) | open: With the audit's rounds of 1.25 s, nodes with two or three sensors stall for up to 5.2 rounds, which fails `progress` in 6 of 9 audits of 0.6.0. |
 | 3 | [A restarted server ends a model whose refit is overdue](bugs/restarted-server-ends-model.md) | open |
 | 3 | [A new log's first surveys are incomplete, and its cohort overshoots](bugs/new-log-overshoots-cohort.md) | open |
-| 3 | [Buses carry a cut-off sequencer's entries, so the majority elects no other](bugs/isolated-sequencer-empties-sampled-cohort.md) | fixed |
 | 3 | [An encoder with dropout in evaluation mode is enrolled, and answers at random](bugs/dropout-in-evaluation-mode.md) | fixed for PyTorch's dropout; open for an encoder's own random masks |
 | 3 | [A link that is added, installed and removed by hand stays in force](bugs/unseen-edit-stays-in-force.md) | fixed for fleets whose keys and links compress to 16 KiB; open for larger ones, and for any key of a node that release 0.5.0 has enrolled |
 | 3 | [A new fleet whose labels arrive as a stream misses its target at round 20](bugs/streamed-labels-close-gap-late.md) | open: A new fleet of small nodes whose labels arrive as a stream closes 70 to 83% of its gap to central training by round 20, against a target of 90%. |
 | 3 | [A new recording loses the rows that equal the whole earlier file](bugs/new-recording-repeats-earlier-file.md) | fixed, except for a file that is truncated in place and for an exact lap, for which no fix is possible |
 | 3 | [A node without earlier files skips the comparison of an encoder from before the upgrade](bugs/return-to-first-encoder-is-forced.md) | open |
 | 3 | [A restored node exits on a full disk if samples were deleted after its backup](bugs/restored-node-exits-on-full-disk.md) | fixed, except for the case under Limit; the rest is open |
-| 3 | [Holders behind a busy relay miss activations after a short outage](bugs/busy-relay-misses-activations.md) | fixed |
 | 3 | [Ten of 750 fault seeds fail without training](bugs/fault-seeds-without-training.md) | open for the cases under What remains; the three most frequent causes are fixed |
-| 3 | [Entries no longer shrink behind failing links](bugs/entries-too-large-for-failing-links.md) | fixed |
-| 3 | [A small node stays lower after its neighbour has replaced wrong labels](bugs/small-node-stays-below-after-neighbours-mistake.md) | fixed |
 | 3 | [A saved model keeps a deleted position as its normalisation offset](bugs/saved-model-keeps-position.md) | open |
 | 3 | [A small node's score dips while a fleet of 0.1.0 is upgraded](bugs/score-dips-in-upgrade-from-first-release.md) | open only while a node still runs 0.1.0; the part after its own upgrade is within the limit of 2 points |
-| 3 | [An export of a discrete sensor is refused as a copy](bugs/discrete-export-is-refused.md) | fixed |
-| 3 | [An export stores rows again that the node has under another source](bugs/export-after-moved-file-duplicates.md) | fixed |
 | 3 | [Independent frames with one background and one label count as one scene](bugs/independent-rows-count-as-scene.md) | open |
 | 3 | [Predictions wait for the next trainer if one stops before its model's programs are compiled](bugs/trainer-stops-before-programs.md) | open: A model is published before its programs at a first start, and if their compilation is late. If its trainer is killed or hangs in that time, predictions wait for the next one, which took 13 s on overloaded cores. A reload and a SIGTERM are fixed. |
 | 3 | [A small holder's deletion during a partition never retrains the fleet's branch](bugs/partition-loses-small-deletion.md) | open |
 | 3 | [Two neighbours that boot with the same fast clock move the fleet's round for good (K19)](bugs/fast-clocks-move-round.md) | open: Two neighbours that boot with the same fast clock, or with a fast and a reset one, while they hear no running node, move the fleet's round forward when they rejoin. |
+| 3 | [The row with pandas' index name becomes an empty sample](bugs/index-name-becomes-sample.md) | fixed; open below named column levels |
 | 2 | [A machine that is restored with its clock while cut off reports an older round](bugs/restored-machine-reports-older-round.md) | fixed if the host has not rebooted; given up after a reboot or a resumed snapshot, where another model has checked that no fix is possible |
 | 3 | [Only 256 repeats of a reading train, even if their labels differ](bugs/only-some-repeats-train.md) | given up: Only 256 repeats of one reading train, so its label frequencies are rounded to 1/256; in 0.3.0 all trained. |
 | 3 | [`drift-small` misses its own expectation on some seeds](bugs/small-drift-misses-expectation.md) | given up: In a fleet of small nodes, the privacy budgets limit the shared encoders: the mesh may close only 83% of its gap to central training, where `drift-small` expects 90%. |
 | 2 | [A node that was down accepts a revoked key until it hears of the revocation (K17)](bugs/uninformed-node-accepts-revoked-key.md) | a limit, stated in docs/guarantees.md: A node that was down during a revocation, or whose whole machine was restored, accepts the key until it hears an informed neighbour, unless its `fleet.toml` is current. |
 | 2 | [Fault seed 980189 has a node that does not answer](bugs/fault-seed-980189.md) | no fault of the node; the `availability` checker gives a false alarm in this rare case |
+| 2 | [Independent samples of a noisy road count as a few scenes](bugs/noisy-road-counts-as-few-scenes.md) | closed as a limit: such rows send no update |
 | 3 | [A fork's loser answers with `encoders_in_sync` false long after the heal](bugs/fork-loser-reports-no-sync.md) | not a bug: the flag says that part of the answer comes from a lost branch. |
 | 3 | [A job that takes longer than a round delays commits and the first answer](bugs/jobs-outlast-short-rounds.md) | closed: the first answer is fixed; late commits and heals are a limit, which docs/guarantees.md states. |
 | 3 | [A relabelling succeeds before its erasure if the disk fails in between](bugs/relabelling-outlasts-disk.md) | closed: it is a limit, which docs/reference/api.md states. |
 | 3 | [A valid CSV file with a column of `None` is refused](bugs/none-column-refuses-csv.md) | closed as a limit: a short row does not show which cell it lacks, so every ragged row is refused. |
 | 3 | [After a deletion, a stopped node or a pinned model cannot be exported](bugs/export-waits-for-refit.md) | a limit, stated in docs/reference/models.md: After a deletion or relabelling, `export` refuses a model that was pinned before it until `unpin`. |
 | 3 | [`export` writes no file for an encoder that leaves PyTorch, or loops on a value](bugs/export-needs-tensor-code.md) | closed as a limit: an encoder must suit the format of `torch.export`. |
+| 1 | [A city's served encoders stop learning after their first 16 entries](bugs/city-stops-learning.md) | fixed |
 | 1 | [64 labels of a stuck receiver replace 1,000 correct ones](bugs/stuck-receiver-replaces-labels.md) | fixed |
 | 1 | [A backup with read-only access exits with 0, and is corrupt](bugs/unlocked-backup-is-corrupt.md) | fixed |
 | 1 | [A blockage horizon without labels is answered as clear](bugs/unlabelled-horizon-is-always-clear.md) | fixed |
@@ -242,6 +227,18 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 1 | [Later labels from another area undo the correction of an obstacle or a rotation](bugs/later-labels-undo-correction.md) | fixed: [its mechanism is deleted](site-changes.md) |
 | 1 | [Readings in a new unit count as an earlier one if the newest lie near the origin](bugs/new-unit-counts-as-earlier.md) | fixed: [its mechanism is deleted](site-changes.md) |
 | 1 | [An obstacle in a busy area counts as a rotation, and undoes an earlier one](bugs/obstacle-undoes-rotation.md) | fixed: [its mechanism is deleted](site-changes.md) |
+| 2 | [After a wipe, samples that return only in part can count as later than a declared change](bugs/partial-return-misplaces-declaration.md) | fixed; with unordered ids, up to 3% of the samples still count as later |
+| 2 | [A new road beside an obstacle ends that obstacle's expert](bugs/road-ends-local-expert.md) | fixed; no release had it |
+| 2 | [A wiped node in a trained fleet scores lower for its first rounds](bugs/wipe-lowers-first-scores.md) | fixed |
+| 2 | [Without a manifest, a rollback does not pass a node of release 0.5.0](bugs/rollback-stops-at-earlier-release.md) | fixed |
+| 2 | [An upgrade of PyTorch changes frozen weights under the same digest](bugs/constants-change-under-one-digest.md) | fixed |
+| 2 | [After reordered classes and a wipe, a restore undoes the corrections of rows without ids](bugs/restore-after-wipe-returns-class-samples.md) | fixed |
+| 2 | [A store whose class list precedes the manifest's history gives a removed class's labels to an added one](bugs/list-before-history-takes-other-class.md) | fixed |
+| 2 | [A new name renames the wrong class if the same edit brings back a removed one](bugs/returning-class-misdirects-renaming.md) | fixed |
+| 2 | [A node that is enrolled with an unpublished renaming loses its labels of that class](bugs/draft-renaming-loses-labels.md) | fixed |
+| 2 | [A store that missed a draft gives a removed class's labels to a renamed one](bugs/missed-draft-renames-removed-class.md) | fixed |
+| 2 | [Labels of a withdrawn draft class become those of the next draft's class](bugs/withdrawn-draft-class-is-renamed.md) | fixed |
+| 2 | [The movement limit delays a label stream, and makes up only part of a long wait](bugs/limit-delays-label-streams.md) | fixed |
 | 2 | [2 MB of gRPC messages without a token take 800 MiB](bugs/grpc-messages-exhaust-memory.md) | fixed |
 | 2 | [A CSV file that is saved again with 15 digits brings back its deleted rows](bugs/rounded-copy-restores-deleted-rows.md) | fixed |
 | 2 | [A Parquet file that is saved with another time unit is stored twice](bugs/timestamp-id-depends-on-unit.md) | fixed |
@@ -398,7 +395,6 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [After a class is added, relabelled samples stop training](bugs/corrected-labels-keep-old-size.md) | fixed |
 | 2 | [After a neighbour's rotation, two outliers rotate all labels](bugs/outliers-after-report-rotate-labels.md) | fixed |
 | 2 | [After a neighbour's true turn, one outlier turns an unchanged node's labels](bugs/outlier-after-true-report.md) | fixed |
-| 2 | [After a restore of an earlier backup, a later backup loses its corrections](bugs/earlier-backup-undoes-later-corrections.md) | fixed, except for the case under Limit; the rest is open |
 | 2 | [After a restore, a relabelled sample gets the class that has taken its class's former name](bugs/reused-class-name-changes-relabelling.md) | fixed |
 | 2 | [After a restore, the exports of a stopped node hold deleted samples](bugs/export-after-restore-holds-deleted-samples.md) | fixed |
 | 2 | [After a rotation, older rows outside the head's history train the encoders with their old labels](bugs/unrotated-history-trains-encoders.md) | fixed |
@@ -548,6 +544,15 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [`upgrade` turns normalisation off because one node needed none](bugs/well-scaled-node-declares-raw-readings.md) | fixed |
 | 2 | [enroll undoes a revocation](bugs/enroll-forgets-revocation.md) | fixed |
 | 2 | [status --fleet calls healthy nodes late while others time out](bugs/slow-poll-reports-late.md) | fixed |
+| 2 | [A healthy node with few labels reports faulty hardware](bugs/healthy-node-quarantines-itself.md) | fixed |
+| 2 | [An obstacle that returns is followed only in part](bugs/returning-obstacle.md) | fixed: [its mechanism is deleted](site-changes.md) |
+| 2 | [Correct labels that are sorted by beam count as a change of the site](bugs/sorted-rows-are-corrected.md) | fixed: [its mechanism is deleted](site-changes.md) |
+| 3 | [Buses carry a cut-off sequencer's entries, so the majority elects no other](bugs/isolated-sequencer-empties-sampled-cohort.md) | fixed |
+| 3 | [Holders behind a busy relay miss activations after a short outage](bugs/busy-relay-misses-activations.md) | fixed |
+| 3 | [Entries no longer shrink behind failing links](bugs/entries-too-large-for-failing-links.md) | fixed |
+| 3 | [A small node stays lower after its neighbour has replaced wrong labels](bugs/small-node-stays-below-after-neighbours-mistake.md) | fixed |
+| 3 | [An export of a discrete sensor is refused as a copy](bugs/discrete-export-is-refused.md) | fixed |
+| 3 | [An export stores rows again that the node has under another source](bugs/export-after-moved-file-duplicates.md) | fixed |
 | 3 | [After a class is appended, a running client's probabilities get 400](bugs/appended-class-refuses-probabilities.md) | fixed |
 | 3 | [--external-partitions puts two areas on one machine](bugs/external-partition-shares-host.md) | fixed |
 | 3 | [A CSV row with a surplus cell is stored shifted if its last cell is empty](bugs/empty-last-cell-hides-shift.md) | fixed |
@@ -749,7 +754,6 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 3 | [The report page hides a small breach, and names the wrong cause or budget](bugs/report-hides-small-breach.md) | fixed |
 | 3 | [The report page shows figures that were not measured](bugs/report-page-misleads.md) | fixed |
 | 3 | [The rollout of a node with few labels and a rare set of sensors never ends](bugs/small-node-rollout-never-ends.md) | fixed |
-| 3 | [The row with pandas' index name becomes an empty sample](bugs/index-name-becomes-sample.md) | fixed; open below named column levels |
 | 3 | [The status after a reload is the stopped driver's](bugs/status-after-reload.md) | fixed |
 | 3 | [The status has `served_sources` `["pinned"]` without a `pinned_round`](bugs/status-mixes-two-pins.md) | fixed |
 | 3 | [The status names the earlier manifest while the rejected one still runs](bugs/reverted-manifest-status.md) | fixed |
@@ -796,7 +800,3 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 3 | [A power cut of a node that has fetched a snapshot ends the testbed's shard](bugs/power-cut-ends-shard.md) | fixed |
 | 3 | [With an encoder whose cost is not counted, `local` delays each commit by 10 rounds or more](bugs/local-trial-blocks-commits.md) | fixed |
 | 3 | [A sensor that alternates between two units trains on both](bugs/alternating-units.md) | fixed: [its mechanism is deleted](site-changes.md) |
-| 2 | [Independent samples of a noisy road count as a few scenes](bugs/noisy-road-counts-as-few-scenes.md) | closed as a limit: such rows send no update |
-| 2 | [A healthy node with few labels reports faulty hardware](bugs/healthy-node-quarantines-itself.md) | fixed |
-| 2 | [An obstacle that returns is followed only in part](bugs/returning-obstacle.md) | fixed: [its mechanism is deleted](site-changes.md) |
-| 2 | [Correct labels that are sorted by beam count as a change of the site](bugs/sorted-rows-are-corrected.md) | fixed: [its mechanism is deleted](site-changes.md) |

@@ -5,7 +5,7 @@
 Between 139a2c3a (release 0.5.1) and bfc9cc1b, 309 commits changed 329 files in `tests/`, and several mechanisms were deleted with their tests.
 A model that wrote none of the product asked three questions of each change: is it weaker, does a deleted mechanism justify that, and are users told?
 [The earlier reviews](test-review.md) cover the releases before.
-The same model then read each later commit's changes to existing tests, checkers and guarantees, up to 7ce11852.
+The same model then read each later commit's changes to existing tests, checkers and guarantees, up to 3bb0daeb.
 
 ## What was read, and what was only screened
 
@@ -24,7 +24,7 @@ The eight tests without an `assert` call a helper that asserts or raises. `trave
 
 ## Promises that are weaker
 
-The changelog's section "Weaker than in 0.5.1" came from this review.
+The changelog's section "Weaker than in 0.5.1" came from this review. Its lines on learning speed, an LSTM and CPU time are from the release's other checks, and were not verified here.
 
 | promise | change | justified by | evidence |
 | --- | --- | --- | --- |
@@ -34,7 +34,7 @@ The changelog's section "Weaker than in 0.5.1" came from this review.
 | A node that miscomputes is named | Not if its backward pass is always wrong in the same way. Its updates are still withheld. | The fix of false quarantines | That case left `test_ascent_at_every_step_length_is_faulty`. |
 | Wrong units do not move shared running statistics | Only from a log's 24th entry | The fix of lagging statistics | The test now starts there; the original is 8 to 249 deviations off, against 0.5. With one wrong holder of four from the start, they were 1.4 off at entry 23 and 0.05 at entry 36, and a correct node's score stayed within 3 points of the control's (one seed). |
 | `local` serves while the log has fewer labels | Not at a small node with short readings, above 200 holders | The cohort | The guarantees and the changelog state it. |
-| 4, at an activation | Copies differ for up to a round at an entry without a delay, a pin or a deletion. A node whose clock is unconfirmed after a long downtime activates late. | Scheduled activation | The guarantees state both. |
+| 4, at an activation | Copies differ for up to a round at an entry without a delay, a pin or a deletion. A node whose clock is unconfirmed after a long downtime activates late. Behind failing links, the holders of a young log's losing side can differ from each other. | Scheduled activation | The guarantees state all three. They were added during the release's checks. |
 | The fleet's status is at most 5 rounds old | 8 rounds | The results in the summary | The changelog states it. |
 
 Promise 1 had gained an exception for damage to the last small write in a power cut. d9ffba82 removed it, and its test is stricter than before.

@@ -5,7 +5,7 @@ The auditor wrote none of the product. It ran [the four audits](../docs/testing/
 **Three of the 12 audits pass, so the target of 12 is missed.** Six fail `progress`, because jobs outlast 2.5 rounds of 1.25 s, and one of those also has a single 503. All three on recordings fail `node_regression`, by 2.9 to 3.5 points.
 No run lost or changed an acknowledged sample, reported an earlier round, exceeded its budget or missed the bound of a heal.
 
-Each run had 8 cores of a virtual AMD EPYC to itself, of which it used 3 to 5.5 on average. Two ran at a time, and the other 16 cores were busy. No limit changed, and no seed of the candidate was repeated.
+Each run had 8 cores of a virtual AMD EPYC, which it shared only with short analyses at the lowest priority, and of which it used 3 to 5.5 on average. Two ran at a time, and the other 16 cores were busy. No limit changed, and no seed of the candidate was repeated.
 
 ## The candidate
 
@@ -23,6 +23,9 @@ On synthetic data, no node fell by more than 2.0 points. On the cameras, the fle
 The 7 of 12 [of release 0.5.1](release-candidate.md#audits) had `shard`, which passed three times, in place of `rollout`. Of the other three audits, 4 of 9 passed then, and 3 of 9 now.
 [`rollout` had also failed](audit.md#rollouts-on-recordings-and-several-machines) on its three earlier seeds, by 3.4 to 4.1 points.
 
+**Stalls are probably more frequent than in 0.5.1.** With its own audit, 139a2c3a failed `operate` 10202 with `progress` 6, up to 3.9 rounds, against the candidate's 45.
+That is one pair, half an hour apart, and the other cores' load was not equal. Its three earlier seeds had 6 to 24, against 37 to 60 now.
+
 ### Late jobs
 
 Every violation of `progress` on the candidate is on a node with two or three sensors and two tasks. In `operate`, the earlier runs below had jobs of 3 to 8 s with 800 to 3,500 samples. A profile of the stalls of seed 10106 gave:
@@ -36,7 +39,7 @@ Every violation of `progress` on the candidate is on a node with two or three se
 
 The shares overlap, since the threads run at once. No single cause remains, and [the bug is open](bugs/busy-node-is-late.md). The audit's rounds are an eighth of the default 10 s; no audit ran with longer ones.
 
-The one 503 came when a restarted node's previous model reached its limit of 10 rounds. The new model was committed, but reached the server about 0.1 s later.
+The one 503 came when a restarted node's previous model reached its limit of 10 rounds. The new model was committed, and first answered 0.1 s later.
 
 ### Regressions
 
@@ -98,8 +101,18 @@ Each node's radio calls `advise_beams` and `send_feedback` for 1 to 12 frames a 
 | --- | --- |
 | bfc9cc1b, 10111 | The status's `manifest.version` fell from 14 to 13 across a reload, which 26f04dbf fixed. The holders shared no entry in the last 8 rounds, since one node served each of two models for 8 rounds without a fault. Its statuses waited for the handover, so its compiler was probably late. |
 | 2078cd69, 10211 | [A restarted server answered 503 for 1.7 rounds](bugs/restarted-server-ends-model.md). |
+| 2078cd69, 10212, with clocks that are 40 s wrong at some restarts | No loss and no wrong answer, in 13,671 samples and 68,478 answers. Six checks fail, as follows. |
 
-Nine planted changes of the first record, such as a lost sample, a swapped class and a missing declaration, were all found. The checker's rules changed as follows:
+| violations, seed 10212 | cause |
+| --- | --- |
+| The holders share no entry at the end | **Not diagnosed.** After the last fault, a node with 2,900 samples and a slow clock served one model for 20 rounds, or 40 s. It kept answering, but stored about a tenth of its radio's feedback. The client drops feedback beyond 16 open requests. |
+| 122 refusals, in one gap of 4 rounds | That node's first jobs after a reload outlasted its previous model. |
+| 7 predictions took 2 to 6.5 s | Six were on that node, and are not traced. The longest followed a kill of the trainer. |
+| 254 listings of a declaration with another time | The two nodes with slow clocks dated it to their own present, and said so in the answer. Against the acknowledged times, there is no violation. The manual does not mention this. |
+| 237 answers of an earlier model after an unpin | In the one case that was read, the node had no pin, and its previous model went on answering during a restart. The check does not distinguish that. |
+| One refused `models revert` | The node no longer had the restore point that it had listed. Not traced. |
+
+Nine planted changes of the record of seed 10111, such as a lost sample, a swapped class and a missing declaration, were all found. The checker's rules changed as follows:
 
 - Corrections outlast a wipe or a restore, and a relabelled sample ignores any other label, as the manual now says.
 - A reload counts from its start. A model may answer between two statuses without one only during a reload or a trainer's restart, and only with a later round.

@@ -123,4 +123,4 @@ All are lockstep runs without a network. The shares use the 0.1M references, so 
 | Any node's history through any other | 20 of 20 requests at 12,000 simulated nodes, in a median of 1.2 rounds ([history](history.md)) | Met. |
 | A live page at 12,000 nodes and on a phone | In Chromium, with a synthetic summary of 12,000, and against six running nodes | Met. The first survey of a city takes 80 s. |
 | The four audits pass on three fresh seeds each | 3 of 12 at 2078cd69, seeds 10201 to 10203. Six have late jobs, and three a camera that loses up to 3.5 points; none lost data ([audits](release-0.6.0-audits.md)) | Missed. |
-| A record of clients' requests under faults keeps each promise | No loss and no wrong answer. A restarted server answered 503 for 1.7 rounds ([the recorded load](release-0.6.0-audits.md#the-recorded-load)) | Met, except for availability. |
+| A record of clients' requests under faults keeps each promise | No loss and no wrong answer, seeds 10211 and 10212. Two nodes answered 503 for 1.7 and 4 rounds, and one stalled for 40 s ([the recorded load](release-0.6.0-audits.md#the-recorded-load)) | Met for data and answers; missed for availability and progress. |

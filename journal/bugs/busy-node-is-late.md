@@ -67,4 +67,4 @@ Six runs on 8 idle cores each failed. `progress` failed as at 48160976. We trace
 
 ## The audits of 0.6.0
 
-[Their entry](../release-0.6.0-audits.md#late-jobs) has the runs and a profile of the stalls. Under heavy requests and labels, 0.5.0 had taken 1.3 to 1.4 times the CPU of 0.4.0.
+[Their entry](../release-0.6.0-audits.md#late-jobs) has the runs and a profile of the stalls. On one seed, 0.6.0 had 45 violations and 0.5.1 had 6. One stall of 40 s under the recorded load is not diagnosed. Under heavy requests and labels, 0.5.0 had taken 1.3 to 1.4 times the CPU of 0.4.0.

@@ -87,7 +87,7 @@ There was no leak: the blocks in use stayed at 310 to 430 MiB. The heap around t
 The mapping costs a tenth of the job, and would cost a CNN a third. So it applies only to plain MLPs with under 1 GiB for data. **Other nodes keep the large heap, and no run shows where its growth ends.**
 
 A run with 100 labels a second and rounds of 5 s showed a second cause. A frozen model on a full buffer refits every 32 rounds, and its head trainer kept the readings and sketches of the last fit meanwhile: 48 MiB for each slot.
-Releasing those, and one copy in the results' meter, took the trainer's peak from 712 to 604 MiB. Its heap then stayed at 295 to 297 MiB from the third minute to the tenth.
+Releasing those, and one copy in the results' meter, took the trainer's peak from 712 to 604 MiB. Its heap then stayed at 295 to 297 MiB from the third minute to the eighteenth.
 
 `frame_stream_exceeds_node_memory` sets no limit, and had peaks of 930 to 1,037 MiB in five runs. The live score's pass held 38 frames several times beside the steps, and the server kept 23 MiB of free heap from one distance matrix.
 With both bounded, three runs had 918 to 944.

@@ -141,10 +141,53 @@ and at 1,000 labels a second that round was late in 8 of 9 runs. A job that wait
 | Median MiB in the 1st, 10th, 20th and 30th minute without a fault | 569, 733, 773, 842 |
 | Late rounds in that half hour | 9 of 180, most while other benchmarks started on its cores |
 
-**The memory was not level.** The peak still grew by about 2 MiB a minute at the end, and the cause is unknown. The run precedes the compaction and the later changes of the memory plan.
+**The memory was not level.** The peak still grew by about 2 MiB a minute at the end, from [a fragmented heap](memory.md#a-stream-of-labels). The run precedes the compaction and the later changes of the memory plan.
+
+## The release candidate
+
+Each case of `python -m benchmarks.node_limits --seconds 40 --round-count 8 --data-directory DIR` had four cores of an idle AMD EPYC, and the cases ran side by side. The two commits alternated, with seeds 61 to 63.
+
+| | 139a2c3a | 2078cd69 | target |
+| --- | --- | --- | --- |
+| Feedback a second, of 1,000; late rounds of 4 | 84 to 88; 3 | 999 to 1,000; 0 | 1,000; 0 |
+| Its median latency, ms | 1,360 | 51 to 143 | |
+| CPU seconds of a round's job at that load; at 10 a second | 11.2 to 11.3; 5.3 to 6.7 | 3.4 to 3.7; 2.1 to 3.1 | equal |
+| Peak MiB at that load | 955 to 982 | 789 to 825 | |
+| `advise_beams` a second, of 5,000 | 1,265 to 1,421 | 5,000 | 5,000 |
+| Its p50; its p99, ms | saturated | 0.9 to 1.0; 4.1 to 4.6 | a p99 of 5 |
+| MiB at 10; at 100 frames a second | 1,032 to 1,067; 1,229 to 1,246 | 642 to 654; 923 to 974 | 1,024 |
+| Frames stored a second, of 100 | 68 to 76 | 64 to 77 | |
+| ResNet-18: peak MiB, without 130 of libraries | 1,445 to 1,918 | 850 to 878 | 1,024 |
+| Its p50 for one frame, ms; in plain passes | 85 to 94; 1.10 to 1.14 | 93 to 106; 1.21 to 1.26 | 1.2 passes |
+| Its longest time without a commit, rounds | 1.7 to 2.9 | 1.1 to 1.2 | 1 |
+| Gap after a kill of the supervisor, s | 8.4 to 11.3 | 1.0 to 1.2 | 2 |
+
+The two long cases ran once on busy cores, a few commits before the candidate. `writes` gave 9.05 GB a day, against 63 to 68 earlier. `wipe` gave 13.5 rounds; at idle priority it gave 33, and 134 for 139a2c3a.
+The synced watermark and the mapped arrays came between this table and the last. The median feedback has risen from 32 to 60 ms, and no run separated the two.
+
+Triton ran in the same three runs, with the node's own programs on the node's cores. [Serving](../docs/reference/serving.md#performance) has that table.
+
+## The candidate's soak
+
+`unshare --mount python -m benchmarks.node_limits.soak --seed 32` ran at 2078cd69. The client and the neighbour shared the node's two cores.
+**No cgroup enforced the limit.** The machine's processes are in a memory cgroup that is not the project's, and we made none in or beside it. The monitor now adds the kernel's peak RSS since its last sample, so it misses no short peak of a surviving process.
+
+| the first 38 minutes | result |
+| --- | --- |
+| Faults | 8 power cuts, and 4 kills each of the trainer, the server and the supervisor |
+| Acknowledged labels; missing or wrong after their minute | 216,645; 0 |
+| Peak MiB | 813 |
+| Median MiB in the 1st to 4th, 5th to 8th and 9th to 18th minute without a fault | 524 to 539, 576 to 584, 619 to 655 |
+| Peak MiB of a minute, from the 6th of those on | 745 to 788, without a trend |
+| Late rounds in those 18 minutes | 3, while a test suite ran on its cores by mistake |
+
+Two earlier attempts lost no label, and ended in the benchmark itself:
+
+- In minute 16, the volume stayed shut down after a power cut. A mount namespace that has copied the mount has that effect, as we then reproduced, and other programs were creating such namespaces. The soak now has its own.
+- In minute 6, the monitor failed on the status of an ending process.
 
 ## Next steps
 
 1. Read and answer a batch in native code. Python and NumPy are still over half of a request's time.
 2. Update the scenes for the new rows only.
-3. Find what the trainer keeps in an undisturbed half hour.
+3. Find whether the CPU or the limit on waiting samples bounds the stored frames, and why ResNet-18's answers have become slower.

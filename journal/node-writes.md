@@ -83,9 +83,10 @@ Keeping a whole fit for several rounds was not built. It needs a copy of the enc
 | **Also the ring, on a later main (30f701b2)** | 41 to 43 | 1,500 s | **12.8, 13.8, 12.2** | **13.1, 14.1, 12.5** |
 | Of those, the rounds that served the shared encoders | | | 9.6, 10.1, 9.6 | |
 | The rounds that served `local` | | | 16.4, 15.5, 15.6 | |
+| At 41b482af, with the checkpoints' fix and a synced watermark; `local` only in the last two minutes | 44 | 1,050 s | 9.05 | |
 
 **The target of 8 is missed.** On the reported seeds the node chose `local` in 43 to 71% of the rounds, which seed 11 had not shown. Those three runs shared three cores with each other and the soak.
-They include the value log's one growth to aligned entries, and the early checkpoints, which were fixed afterwards and not measured again.
+They include the value log's one growth to aligned entries, and the early checkpoints, which were fixed before the last row. Both remaining steps below change what a node learns, so neither was made for the release.
 A store alone that replays a node's commits with linear heads writes 7.6, before the ring and without saved models. So 8 is about the floor of this design.
 
 ## Next steps

@@ -71,19 +71,20 @@ All are lockstep runs without a network. The shares use the 0.1M references, so 
 
 | target | measured | verdict |
 | --- | --- | --- |
-| Fine-tuning ResNet-18 within 1 GiB | 851 and 984 MiB that the kernel cannot reclaim, from 2,169, and 130 of libraries; 1,197 during a reload. A real node with a peer, one run each ([memory](memory.md#results)) | Met between reloads, with a buffer of 253 frames. |
-| Its p50 for one frame is 1.2 plain passes | 66 ms against 52, or 1.27, on busy cores | Missed. |
-| Its longest time without a commit is 1 round | Every round had a commit, in 62 rounds and in 14 beside `local`. Two commits were up to 1.6 rounds apart. A frozen model ran only in tests ([late jobs](late-jobs.md#the-other-models)) | Met in round numbers, except after a start or a reload. |
+| Fine-tuning ResNet-18 within 1 GiB | 850 to 878 MiB that the kernel cannot reclaim, from 1,445 to 1,918, and 130 of libraries; 8 rounds, seeds 61 to 63 ([node limits](node-limits.md#the-release-candidate)). An earlier run of 62 rounds had 984. In a reload 892, from 1,260; one run ([memory](memory.md#a-reload)) | Met, with a buffer of 253 frames. |
+| Its p50 for one frame is 1.2 plain passes | 1.21 to 1.26, against 1.10 to 1.14 at 139a2c3a; 93 to 106 ms | Missed. The rise was not traced. |
+| Its longest time without a commit is 1 round | Commits are at most 1.1 to 1.2 rounds apart, from 1.7 to 2.9. With 800 frames on one core, 1.6. A frozen model ran only in tests ([late jobs](late-jobs.md#the-other-models)) | Met in round numbers, except after a start or a reload. |
 | A reload after a deletion refits within one round | 1.8 rounds with ResNet-18, and no request failed; one run | Missed. |
-| 1,000 labels of feedback a second, with no late round | 1,000 on 32 connections with no late round of 15, from 84; seeds 51 to 53 ([node limits](node-limits.md#with-the-value-log-and-a-client-of-its-own)) | Met, after a new fleet's first three rounds. |
-| A round's job does not grow with the label rate | 3.1 to 3.3 s of CPU at 1,000 a second, and 1.9 at 10; 139a2c3a takes 11 at 84 a second | Missed. |
-| 5,000 `advise_beams` a second at a p99 of 5 ms | 5,000 in every run, from 1,300; a p99 of 4.3, 11.8 and 12.4 ms, and later 5.4 and 7.9, on shared hosts | The rate is met; the p99 in one of five runs. |
-| 8 GB a day at 10 labels a second | 12.2 to 13.8, from 63 to 68; about 10 while it serves the shared encoders; seeds 41 to 43 ([writes](node-writes.md#a-real-node)) | Missed. |
-| An hour of the radio's loop under 1 GiB, with level memory and no lost label | None of 337,717 lost in 30 faults, at a peak of 910 MiB; a monitor enforced the limit, not a cgroup ([soak](node-limits.md#an-hour-with-faults)) | No loss: met. Level memory: missed. |
-| 1 GiB at 10 and 100 frames a second | 677 and 1,019 MiB under that limit, with the libraries; 53 of the 100 frames are stored, from 11. One run on busy cores ([memory](memory.md#results)) | The memory is met, and the rate is missed. |
-| A wiped node with ResNet-18 answers within 20 rounds | 14, from over 41; one run ([factored replicas](factored-replicas.md)) | Met for new logs. |
+| 1,000 labels of feedback a second, with no late round | 999 to 1,000 on 32 connections with no late round of 12, from 84 to 88; seeds 61 to 63 ([node limits](node-limits.md#the-release-candidate)) | Met, after a new fleet's first three rounds. |
+| A round's job does not grow with the label rate | 3.4 to 3.7 s of CPU at 1,000 a second, and 2.1 to 3.1 at 10; 139a2c3a takes 11 at 85 a second | Missed. Each round selects among all new rows, and repeats both searches for scenes. |
+| 5,000 `advise_beams` a second at a p99 of 5 ms | 5,000 at a p99 of 4.1 to 4.6 ms on idle cores, from 1,270 to 1,420; seeds 61 to 63 | Met. Busy hosts had 4.3 to 12.4 ms. |
+| 8 GB a day at 10 labels a second | 9.05 in one run that served the shared encoders (seed 44), from 63 to 68. Earlier runs that served `local` half of the time had 12.2 to 13.8 ([writes](node-writes.md#a-real-node)) | Missed. Samples and linear heads alone take 7.6. |
+| An hour of the radio's loop under 1 GiB, with level memory and no lost label | The candidate's first 38 minutes: none of 216,645 lost in 20 faults, at a peak of 813 MiB. The peak was level in the last 13 minutes, and the median, after two steps of 50 MiB, in the last 10. An earlier commit lost none in an hour. A monitor enforced the limit, not a cgroup ([soak](node-limits.md#the-candidates-soak)) | No loss: met. A whole level hour on the candidate: not recorded. |
+| 1 GiB at 10 and 100 frames a second | 642 to 654 and 923 to 974 MiB under that limit, with the libraries; 64 to 77 of the 100 frames are stored, against 68 to 76 at 139a2c3a; seeds 61 to 63 | The memory is met, and the rate is missed. |
+| The memory limit sizes the heads | 862 MiB under 1 GiB with 4,096 outputs, on 595 of 4,000 samples, from 1.7 GiB; one run ([memory](memory.md#heads)) | Met. |
+| A wiped node with ResNet-18 answers within 20 rounds | 12 to 16 in four runs, from over 41; 33 in a fifth at idle priority on busy cores ([factored replicas](factored-replicas.md)) | Met for new logs. |
 | A node's round in the large city takes 0.3 CPU seconds | 0.37, from 0.69; 54 real processes, 80 rounds, seed 5 ([CPU time](node-cpu.md)) | Missed. |
-| Answers 2 s after a kill of the supervisor | 0.9 s, from 11; one run. 8.4 s with ResNet-18, which has no program ([serving process](serving-process.md#a-kill-of-the-supervisor)) | Met, except for models that need PyTorch. |
+| Answers 2 s after a kill of the supervisor | 1.0 to 1.2 s, from 8.4 to 11.3; seeds 61 to 63. 8.4 s with ResNet-18, which has no program ([serving process](serving-process.md#a-kill-of-the-supervisor)) | Met, except for models that need PyTorch. |
 
 ## Declarations
 

@@ -3,7 +3,36 @@
 **With arriving labels, 0.6.0 reaches the target in 26 to 50 rounds, where 0.5.1 takes 45 to over 80. With an archive it is level.** Both releases miss the target on the lidars, where 0.6.0 can start more slowly.
 A node of 0.6.0 takes less memory and writes less under a stream. It takes no less CPU, and its p99 at 1,000 requests a second is no lower.
 
-[The targets](targets.md) link to the other checks of this release.
+## The design's targets
+
+The 12,000 nodes are real processes, with one run for each seed. [The targets](targets.md) have each method.
+
+| target | 0.5.1 | 0.6.0 | verdict |
+| --- | --- | --- | --- |
+| 90% of the gap at round 30: 12,000 nodes, 5M parameters, arriving labels | 25% | 92.1 and 88.8% | Met on one seed of two |
+| The same with 0.1M | 65% | 84%, at 7450dad1 | Missed |
+| 80% without label-rich nodes, or with unrepresentative ones | | 72 to 75%, in lockstep before the candidate | Missed |
+| 15 rounds with an archive | 29 | 16, at 7450dad1 | Missed |
+| `label-stream` in 30 rounds | 45 to over 80 | 50, 26 and 26 | Met on two seeds of three |
+| `district` in no more rounds | 14, 13 and 11 | 10, 15 and 10 | Met in the mean |
+| A heal at 12,000 nodes in 12 rounds with 0.1M, and 45 with 5M | 15; not run | 4, without training and before the candidate; 5 | Met in the scenarios |
+| The majority keeps 90% of its steps meanwhile | About half | 93 and 84% | Missed when a sequencer is cut off |
+| 1,000 labels of feedback a second on two cores | 52 to 88 | 999 to 1,000 | Met |
+| 5,000 `advise_beams` a second | 640 to 1,420 | 5,000, at a p99 of 4.1 to 4.6 ms | Met on idle cores |
+| 8 GB written a day at 10 labels a second | 63 to 73 | 9 to 14 | Missed |
+| 1 GiB with frames; while fine-tuning ResNet-18 | 1.0 to 1.5 GiB; 1.4 to 2.7 | 642 to 974 MiB; 850 to 878 and 130 of libraries | Met, without a real cgroup |
+| Held for a month | | 80 rounds at full size, and an hour on one node | Not run |
+
+[The known issues](../docs/known-issues.md) name each open loss and wrong answer.
+
+## The release checks
+
+| check | result |
+| --- | --- |
+| [The audits](release-0.6.0-audits.md) | 3 of 12 pass. They and two recorded loads lost no sample. |
+| [The outside reproductions](reproductions-0.6.0.md) | 332 of 343 pass as they are. |
+| The 491 cases that `make release-check` adds or trains in full, at e1ba047c | 478 pass, 11 fail as expected and one is skipped. [Fault seed 700534](bugs/few-labels-fall-below-best.md#fault-seed-700534) fails. |
+| [The review of changed tests, and the newcomer's commands](test-review-0.6.0.md) | Some promises and tests are weaker. The installation, the tutorial and the demo work; the demo needs idle cores. |
 
 ## Method
 

@@ -48,7 +48,7 @@ All are lockstep runs without a network. The shares use the 0.1M references, so 
 | The same on real processes, with 5M | 93% of the steps on seed 2801. On seed 2901, 84%: one sequencer was cut off, and its log took 5 steps after 10. The last cut-off node had the majority's heads after 2.8 and 4.5 rounds ([full size](full-size.md#the-release)) | Met in total on one seed of two, and missed for one log of four on both. |
 | 99% of the district agree within 12 rounds; 45 with 5M | In that run, at once; all had caught up after 4. A district of 1,500 without buses, behind a step in every round, has 55% after 12 | Met in the scenario; missed in the harder case. |
 | No regression behind failing links | Without training, `valley` agrees 19 to 38 rounds after its heal on three seeds, of which two did not within 64 before ([entry size](entry-size.md#failing-links)) | Met there. |
-| The release checks pass on protocol 6 | Of the protocol's 49 cases, 47 passed and one failed as expected, before the last changes of the catch-up. The other was [a hub's backlog](entry-size.md#hubs), and passes now. The cases of nodes and operators did not run | Met in part. |
+| The release checks pass on protocol 6 | One of 491 cases fails: fault seed 700534, by a loss of 6.7 points ([the checks](release-0.6.0.md#the-release-checks)) | Missed by that case. |
 | Heals meet their bound across failing links in series | 11 of 180 are late at 476e3046, without training; more hellos left 8 ([the bug](bugs/heal-across-failing-links.md#attempts-that-failed)) | Missed. |
 | Saturated machines cost only time | 16 elections in place of 160, on 200 simulated nodes ([slow meshes](slow-meshes.md)) | Mostly met; not repeated on real machines. |
 

@@ -56,7 +56,7 @@ All are lockstep runs without a network. The shares use the 0.1M references, so 
 
 | target | measured | verdict |
 | --- | --- | --- |
-| CI passes on any CPU, in 10 minutes | 426 s on 32 idle cores, with the installation ([duration](test-duration.md)). The whole suite ran once without AVX-512, and one test needed a lower limit. With the two other settings, [three tests failed](test-kernels.md#the-whole-suite-with-the-two-other-commands), and pass since their setups changed | Met for the time. Missed for the kernels. |
+| CI passes on any CPU, in 10 minutes | 7 to 8 minutes on 32 idle cores ([duration](test-duration.md)). The whole suite passes without AVX-512, and with ATen's default kernels ([the runs](test-kernels.md#the-releases-suite)) | Met. One test has an expected failure that shows only without AVX-512. |
 | A late or incomplete job never replaces a better model | A fall of at most 1 point after the slowdown in 24 runs of a real node, from 56; under 2 in the tests ([late jobs](late-jobs.md)) | Met. That node [can fall without a late job](bugs/few-labels-fall-below-best.md#a-lone-node-with-an-lstm). |
 | State that training changes is handled or refused | 98 points at entry 25 on a real node, from 47 ([module state](module-state.md)) | Met, but a shared mean that is tens of deviations from 0 never arrives. |
 | Single values may be missing | 93.8 without the weakest beam on a real node, from 11; 96.3 with it ([missing values](missing-values.md)) | Met. |

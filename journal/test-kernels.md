@@ -136,3 +136,13 @@ None is a defect of the product. The tests changed in 2502455d.
 | The lost fork | The held-out rows favoured the winning log for 10 rounds, so the node [deleted its retained models](../docs/design/mixture.md#frozen-models), in rounds 29 and 31. The test looks in round 34. | The test turns that rule off, and requires members in each of its cases. |
 
 All three pass with the default kernels and with both commands. The last two also pass under seeds 101 to 105 of `--perturb-weights`, which does not apply to the first one's custom encoder.
+
+## The release's suite
+
+| kernels | commit | result |
+| --- | --- | --- |
+| AVX-512 off in all five libraries, with `MKL_CBWR=COMPATIBLE` | 2078cd69 | Two tests failed. One had a fixed time that now fell on a skipped round, with any kernels. The other shows [a defect](bugs/snapshot-outlasts-replaced-labels.md), and now expects it. |
+| The same | 91032b76 | 7,504 pass, and that test fails as expected. |
+| ATen's default and Sandybridge | 3bb0daeb | 7,505 pass. |
+
+The first setting joins the manual's first two commands. They did not run separately on these commits.

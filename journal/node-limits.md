@@ -181,6 +181,8 @@ Triton ran in the same three runs, with the node's own programs on the node's co
 | Peak MiB of a minute, from the 6th of those on | 745 to 788, without a trend |
 | Late rounds in those 18 minutes | 3, while a test suite ran on its cores by mistake |
 
+**The hour did not finish.** All of the run's processes ended in minute 39 without an error in their logs, probably because the shell that had started them ended. It was not repeated.
+
 Two earlier attempts lost no label, and ended in the benchmark itself:
 
 - In minute 16, the volume stayed shut down after a power cut. A mount namespace that has copied the mount has that effect, as we then reproduced, and other programs were creating such namespaces. The soak now has its own.

@@ -21,7 +21,7 @@ The 12,000 nodes are real processes, with one run for each seed. [The targets](t
 | 5,000 `advise_beams` a second | 640 to 1,420 | 5,000, at a p99 of 4.1 to 4.6 ms | Met on idle cores |
 | 8 GB written a day at 10 labels a second | 63 to 73 | 9 to 14 | Missed |
 | 1 GiB with frames; while fine-tuning ResNet-18 | 1.0 to 1.5 GiB; 1.4 to 2.7 | 642 to 974 MiB; 850 to 878 and 130 of libraries | Met, without a real cgroup |
-| Held for a month | | 80 rounds at full size, and an hour on one node | Not run |
+| Held for a month | | 80 rounds at full size, and 38 minutes on one node | Not run |
 
 [The known issues](../docs/known-issues.md) name each open loss and wrong answer.
 
